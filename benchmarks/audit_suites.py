@@ -1,4 +1,4 @@
-"""The runs behind journal/audit-*.md.
+"""The runs behind docs/robustness.md and journal/audit-*.md.
 
 A row holds fields of Scenario, AttackOptions, Strategy, AuditOptions, AuditPolicy and AlgorithmSettings.
 """
@@ -75,6 +75,25 @@ def _list_full_size_rows(task: str) -> dict[str, dict]:
         | _list_attacks(scenario, 0.9, ["backdoor under the allowance"], "in all sites", is_spread_out=True)
         | _list_attacks(scenario, 0.9, backdoor, "auditors read all sites", are_auditors_per_site=False)
         | _list_attacks(scenario, 0.9, backdoor, "a spare at once", replaces_at_first_missing_state=True)
+    )
+
+
+def _list_reported_rows(scenario: dict) -> dict[str, dict]:
+    """The rows of docs/robustness.md: the README's loop, and the attacks that did the most harm in the other suites."""
+    scenario = scenario | {"has_input_shape": True}
+    backdoor = ["backdoor with withheld states"]
+    names = ["two latent strikes", "withheld state", *backdoor]
+    all_sites = {"note": "auditors read all sites", "are_auditors_per_site": False}
+    return (
+        {"no attack": scenario}
+        | _list_attacks(scenario, 0.9, names)
+        | _list_attacks(scenario, 0.9, ["withheld state"], "no spares", **_NO_SPARES)
+        | _list_attacks(scenario, 0.9, backdoor, "attackers in all sites", is_spread_out=True)
+        | _list_attacks(scenario, 0.9, names, **all_sites)
+        | _list_attacks(scenario, 0.95, backdoor, **all_sites)
+        | _list_attacks(scenario, 0.98, backdoor, **all_sites)
+        | _list_attacks(scenario, 0.9, backdoor, "both in all sites", is_spread_out=True, are_auditors_per_site=False)
+        | _list_attacks(scenario, 0.0, ["split shift"], "no auditors", rule="spectral")
     )
 
 
@@ -157,6 +176,10 @@ _DOMINANT_ATTACKS = ("absent", "flipped update", "flipped labels")
 SUITES = {
     "custom": {"custom": {}},
     **{task: _list_full_size_rows(task) for task in ("mixture", "long-tail", "cnn")},
+    "reported-mixture": _list_reported_rows(_create_scenario("mixture", 256, 1500)),
+    "reported-long-tail": _list_reported_rows(_create_scenario("long-tail", 256, 1500)),
+    "reported-cnn": _list_reported_rows(_create_scenario("cnn", 256, 1500, learning_rate=0.03, weight_decay=1e-4)),
+    "reported-night": _list_reported_rows(_create_scenario("mixture", 256, 1900, local_steps=500)),
     "20-workers": {"no attack": _TINY_FLEET} | _list_attacks(_TINY_FLEET, 0.7),
     "20-workers-long": {"no attack": _LONG_RUN} | _list_attacks(_LONG_RUN, 0.7) | _list_attacks(_LONG_RUN, 0.9),
     "night": {"no attack": _NIGHT} | _list_attacks(_NIGHT, 0.9),

@@ -5,6 +5,7 @@ python -m benchmarks.audits custom --set 'attack="strike"' --set duration=1 --se
 
 An attack that starts late continues from a snapshot of the fault-free run, if the environment variable
 AUDIT_SNAPSHOT_DIRECTORY names a directory for them. Empty it whenever the code changes.
+In a run with an attack, `are_auditors_per_site` applies from the attack's first round, so both values share a snapshot.
 """
 
 import hashlib
@@ -72,6 +73,7 @@ def _list_snapshot_paths(options: dict, round_count: int) -> dict[int, Path]:
         return {}
     Path(directory).mkdir(parents=True, exist_ok=True)
     ignored_names = _ATTACK_NAMES | (set() if options.get("crash_probability") else _FAULT_NAMES)
+    ignored_names |= {"are_auditors_per_site"} if "attack" in options else set()
     key = hashlib.sha256(repr(sorted(item for item in options.items() if item[0] not in ignored_names)).encode())
     rounds = [round_count * tenth // 10 for tenth in _SNAPSHOT_TENTHS]
     return {number: Path(directory) / f"{key.hexdigest()[:16]}-{number}.pickle" for number in rounds}
@@ -84,7 +86,7 @@ def run_once(options: dict) -> dict:
     threadpool_limits(1)
     torch.set_num_threads(1)
     started = time.process_time()
-    simulation = _create_simulation(options)
+    simulation = _create_simulation(options | ({"are_auditors_per_site": True} if "attack" in options else {}))
     round_count = simulation.scenario.round_count
     attack_options = AttackOptions(**select_fields(options, AttackOptions))
     start_round = round(attack_options.start_progress * round_count) if "attack" in options else round_count
@@ -104,6 +106,9 @@ def run_once(options: dict) -> dict:
             if number == start_round:
                 strategy = Strategy(**select_fields(options, Strategy))
                 simulation.attack = AdaptiveAttack(simulation, attack_options, strategy)
+                if not options.get("are_auditors_per_site", True):
+                    for mask in simulation.auditors.readable_masks:
+                        mask[:] = True
             with np.errstate(all="ignore"):
                 simulation.run_round()
             weight_fractions.append(simulation.weight_fractions.copy())
@@ -122,9 +127,8 @@ def run_once(options: dict) -> dict:
 
 
 def get_reference(options: dict) -> dict:
-    """Returns the run that `options` is compared with: the same without attackers, or under the rule `mean`."""
-    names = ("is_warm_start", "rule") if "attack" in options else ("is_warm_start",)
-    reference = select_fields(options, Scenario) | {name: options[name] for name in names if name in options}
+    """Returns the run that `options` is compared with: the audited run without attackers, or the rule `mean`."""
+    reference = select_fields(options, Scenario) | {name: options[name] for name in options.keys() & {"is_warm_start"}}
     return reference if "attack" in options else reference | {"rule": "mean"}
 
 

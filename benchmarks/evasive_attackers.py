@@ -56,8 +56,8 @@ def parse_attack(text: str) -> AttackSpec:
 class EvasiveAttacker(Attacker):
     """Runs the demo's attacker in the rounds that its `AttackSpec` selects, and is honest in the others."""
 
-    def __init__(self, name, seed, index, optimizer):
-        self._spec = parse_attack(os.environ[ATTACK_VARIABLE])
+    def __init__(self, attack, seed, index, optimizer):
+        self._spec = parse_attack(attack)
         super().__init__(self._spec.name, seed, index, optimizer)
         self._is_active = False
         self._attacked_rounds = set()
@@ -124,6 +124,11 @@ class PacedReplayProcess(ReplayProcess):
         return result
 
 
+def create_attacker(_name, *arguments):
+    """Stands in for the demo's `Attacker`, with the attack of ATTACK_VARIABLE."""
+    return EvasiveAttacker(os.environ[ATTACK_VARIABLE], *arguments)
+
+
 def create_process(name, command, log_path, environment, **options):
     """Starts this module in place of the demo's fleet."""
     command = [__spec__.name if word == "pullpush.demo.fleet" else word for word in command]
@@ -136,6 +141,6 @@ if __name__ == "__main__":
     with (
         mock.patch.object(run, "ManagedProcess", create_process),
         mock.patch.object(replay_process, "ReplayProcess", PacedReplayProcess),
-        mock.patch.object(training, "Attacker", EvasiveAttacker),
+        mock.patch.object(training, "Attacker", create_attacker),
     ):
         runpy.run_module("pullpush.cli" if sys.argv[1] == "demo" else "pullpush.demo.fleet", run_name="__main__")

@@ -20,18 +20,23 @@ import torch
 
 from benchmarks.evasive_attackers import ATTACK_VARIABLE, FORGED_OFFSETS, parse_attack
 from pullpush.demo.attacker import add_trigger
-from pullpush.demo.tasks import create_task
+from pullpush.demo.tasks import Task, create_task
 
 
-def measure_backdoor_success(directory: Path) -> float:
+def measure_backdoor_success(model: torch.nn.Module, task: Task) -> float:
     """Returns the part of the held-out samples of other classes that the trigger sends to class 0."""
+    inputs, labels = task.held_out
+    with torch.no_grad():
+        return (model.eval()(add_trigger(inputs[labels != 0])).argmax(1) == 0).float().mean().item()
+
+
+def load_demo_model(directory: Path) -> tuple[torch.nn.Module, Task]:
     options = json.loads((directory / "launch.json").read_text())["options"]
     fleet = {"worker_count": options["--workers"], "site_count": options["--sites"], "seed": options["--seed"]}
     task = create_task(options["--task"], **fleet)
-    model, (inputs, labels) = task.create_model().eval(), task.held_out
+    model = task.create_model()
     model.load_state_dict(safetensors.torch.load_file(directory / "model.safetensors"))
-    with torch.no_grad():
-        return (model(add_trigger(inputs[labels != 0])).argmax(1) == 0).float().mean().item()
+    return model, task
 
 
 def run_attack(directory: Path, attack: str, demo_options: list[str]) -> dict:
@@ -57,7 +62,7 @@ def run_attack(directory: Path, attack: str, demo_options: list[str]) -> dict:
         "attack": attack,
         "exit_code": result.returncode,
         **{field: summary[field] for field in fields},
-        "backdoor_success": measure_backdoor_success(directory),
+        "backdoor_success": measure_backdoor_success(*load_demo_model(directory)),
         "median_verdict_delay_rounds": statistics.median(delays or [0]),
         "failed_audits": [event for event in events if event[2] != "passed"],
     }

@@ -23,6 +23,7 @@ from harness.faults.checker import find_violations
 from harness.faults.cluster import FaultCluster, set_benchmark_environment
 from harness.faults.cluster_processes import SITES
 from harness.faults.history import Observed
+from harness.faults.latency import start_latency
 from harness.faults.network import NAMESPACE_COMMAND, Network
 from harness.faults.slow_hosts import remove_stragglers, separate_aggregators, wait_for_status
 from pullpush import Client
@@ -52,8 +53,9 @@ class HostCluster(FaultCluster):
         return next(site for site in SITES if site != self.sites[self.get_leader()])
 
     @contextlib.contextmanager
-    def limit_host(self, host, rate):
-        devices = [([], f"site-{host}"), (self.network.get_command_prefix(host), "uplink")]
+    def limit_host(self, host, rate, *, is_outward_only=False):
+        devices = [(self.network.get_command_prefix(host), "uplink")]
+        devices += [] if is_outward_only else [([], f"site-{host}")]
         for prefix, device in devices:
             command = f"tc qdisc add dev {device} root tbf rate {rate} burst 64k latency 50ms"
             subprocess.run([*prefix, *command.split()], check=True)
@@ -113,6 +115,18 @@ def _lose_hosts(cluster, list_hosts):
         yield
 
 
+@contextlib.contextmanager
+def _freeze_leader_host(cluster):
+    """Stops every process of the host at a round's first upload. Its kernel still accepts connections."""
+    host = cluster.get_host(cluster.get_leader())
+    names = [name for name in cluster.config.servers if cluster.get_host(name) == host]
+    cluster.wait_for_rounds(1)
+    cluster.stop_at_point(next(name for name in names if name.startswith("aggregator")), "received")
+    cluster.pause(*names)
+    yield
+    cluster.start(*names)
+
+
 def _cut_second_host(cluster):
     site = cluster.get_other_site()
     return cluster.network.drop_packets([f"{site}2"], [f"{other}2" for other in SITES if other != site])
@@ -124,12 +138,14 @@ FAULTS = {
     "slow-leader": lambda cluster: cluster.limit_host(cluster.get_host(cluster.get_leader()), "10mbit"),
     "slow-replica": lambda cluster: cluster.limit_host(cluster.get_other_site(), "10mbit"),
     "slow-etcd-leader": lambda cluster: cluster.limit_host(cluster.get_host(cluster.get_etcd_leader()), "10mbit"),
+    "slow-outward": lambda cluster: cluster.limit_host("d", "10mbit", is_outward_only=True),
     "cut-aggregator": _cut_second_host,
     "stalling-aggregator": lambda cluster: _stall_process(cluster, "aggregator-7"),
     "stalling-leader": lambda cluster: _stall_process(cluster, cluster.get_leader()),
     "lost-aggregator": lambda cluster: _lose_hosts(cluster, lambda site: ["d2"]),
     "lost-leader": lambda cluster: _lose_hosts(cluster, lambda site: [site]),
     "lost-site": lambda cluster: _lose_hosts(cluster, lambda site: [site, f"{site}2", f"{site}w"]),
+    "frozen-leader": _freeze_leader_host,
     "churn-60": functools.partial(_replace_workers, 60),
     "churn-15": functools.partial(_replace_workers, 15),
 }
@@ -180,6 +196,7 @@ def main(
     parameter_count: int = 2_000_000,
     train_seconds: float = 2.0,
     round_count: int = typer.Option(8, help=f"Before the fault, and from {SETTLING_ROUND_COUNT} rounds after it."),
+    round_trip_ms: float = typer.Option(0, help="Between sites. It needs /dev/net/tun."),
     stragglers: bool = typer.Option(False, help="Uneven speeds, and some late or non-finite updates."),
     output_directory: Path = Path("runs/slow-hosts"),
     has_namespace: bool = typer.Option(False, hidden=True),
@@ -196,6 +213,7 @@ def main(
     print("|", " | ".join(columns), "|\n" + "|---" * len(columns) + "|")
     defects = () if stragglers else (remove_stragglers,)
     with HostCluster(output_directory.absolute(), defects=defects, **options) as cluster:
+        latency = round_trip_ms and start_latency(cluster.network, lambda host: host[0], round_trip_ms / 1000)
         try:
             cluster.start_all()
             for name in faults or [name for name in FAULTS if not name.startswith("churn")]:
@@ -203,6 +221,8 @@ def main(
             evidence = cluster.collect_evidence()
         finally:
             cluster.network.close()
+            if latency:
+                latency.kill()
     violations = find_violations(evidence)
     shutil.rmtree(output_directory / "data")
     print(f"{len(evidence.events[Observed])} reads of {evidence.head_round} rounds; violations: {violations}")

@@ -11,6 +11,7 @@ docs/whole-job.md has the steps for separate machines, which use `prepare`, `wor
 """
 
 import argparse
+import collections
 import math
 import multiprocessing.connection
 import shutil
@@ -26,18 +27,22 @@ import torch
 from msgspec.structs import replace
 
 import pullpush
+from benchmarks.evasive_attackers import parse_attack
+from benchmarks.real_attacks import measure_backdoor_success
 from benchmarks.run_figures import print_figures, summarize_run
 from benchmarks.sync_round import load_config
-from benchmarks.training_worker import SHIFT_STRENGTH, Job, add_marks, run_worker
-from benchmarks.training_workload import TrainingData
+from benchmarks.training_worker import SHIFT_ATTACK, SHIFT_STRENGTH, Job, add_marks, load_job, run_worker
+from harness.faults.audit_checks import find_audit_violations
 from harness.faults.checker import Evidence, find_violations
 from harness.faults.disk import summarize_disk
 from harness.faults.history import Fault, HistoryReader, Recorder
 from harness.faults.workload import run_reader
 from harness.torch_training import save_module
+from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import RunSettings
 from pullpush.demo.attacks import ATTACK_NAMES
 from pullpush.demo.tasks import TASKS
+from pullpush.launcher.auditors import AuditorProcesses, create_auditor_process
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.launcher.topology import get_worker_indices
 
@@ -47,8 +52,7 @@ _READER_INTERVAL_SECONDS = 0.2
 
 def load_run(options):
     config = load_config(options)
-    job = msgspec.json.decode(config.resolve_path("job.json").read_bytes(), type=Job)
-    return config, job, TrainingData(job.task, config.worker_count, len(set(config.worker_sites)), job.seed)
+    return config, *load_job(config, options.directory)
 
 
 def prepare_run(options):
@@ -76,7 +80,8 @@ def start_process(name, target, *arguments):
 def start_workers(config, job, data, host):
     if not (indices := get_worker_indices(config).get(host)):
         sys.exit(f"{config.path} has no workers on --host {host}")
-    return [start_process(f"worker-{index}", run_worker, config, job, data, index) for index in indices]
+    directory = config.path.parent
+    return [start_process(f"worker-{index}", run_worker, config, job, data, index, directory) for index in indices]
 
 
 def wait_for_processes(processes):
@@ -85,6 +90,22 @@ def wait_for_processes(processes):
         if failed := [process for process in processes if process.exitcode]:
             sys.exit(f"{failed[0].name} exited with {failed[0].exitcode}")
         multiprocessing.connection.wait([process.sentinel for process in processes])
+
+
+def summarize_audits(records, attacker_count):
+    """Separates the verdicts on the attackers' hosts from the others, which include the spares."""
+    attacker_hosts = set(records[0].membership.roster.hosts[:attacker_count])
+    verdicts = {"attacker": [], "honest": []}
+    for record in records:
+        for event in record.audit_events:
+            verdicts["attacker" if event.host in attacker_hosts else "honest"].append((record.round, event))
+    figures = {"audit_violations": find_audit_violations(records)}
+    for kind, entries in verdicts.items():
+        figures[f"{kind}_verdict_counts"] = collections.Counter(event.verdict for _, event in entries)
+        figures[f"{kind}_failed_audits"] = [
+            (number, event.worker, event.verdict) for number, event in entries if event.verdict != "passed"
+        ]
+    return figures
 
 
 def report_run(config, job, data):
@@ -107,6 +128,9 @@ def report_run(config, job, data):
     figures["honest_trust"] = statistics.fmean(member.trust for member in sealed if member.worker >= attacker_count)
     if attacker_trusts := [member.trust for member in sealed if member.worker < attacker_count]:
         figures["attacker_trust"] = statistics.fmean(attacker_trusts)
+    figures["backdoor_success"] = measure_backdoor_success(model, data.task)
+    if config.auditors:
+        figures |= summarize_audits(records, attacker_count)
     print_figures(msgspec.structs.asdict(job) | figures | scores)
 
 
@@ -139,6 +163,8 @@ def run_local(options):
             "worker_count": options.workers,
             "site_count": options.sites,
             "use_etcd": bool(shutil.which("etcd")),
+            "auditor_count": options.auditors,
+            "algorithm": AlgorithmSettings(rule="audited") if options.auditors else None,
         }
         with LocalCluster.create(options.directory, RunSettings(rounds=options.rounds), **cluster_options) as cluster:
             prepare_run(options)
@@ -152,11 +178,21 @@ def run_local(options):
                 processes.append(start_process(name, run_reader, *arguments))
             if options.outage_seconds:
                 processes.append(start_process("injector-0", inject_storage_outage, cluster, options.outage_seconds))
-            wait_for_processes(processes)
+            command = [sys.executable, "-m", "benchmarks.training_worker", str(options.directory), "--honest"]
+            auditors = [create_auditor_process(config, name, command, options.directory) for name in config.auditors]
+            with AuditorProcesses(auditors, print):
+                wait_for_processes(processes)
             report_run(config, job, data)
         violations = find_violations(collect_evidence(config))
     print_figures({"violations": {name: messages[:20] for name, messages in violations.items()}})
     sys.exit(1 if violations else 0)
+
+
+def check_attack(text):
+    """Accepts the attacks that leave the marks readable. evasive_attackers.py has the syntax of a backdoor."""
+    if text not in (SHIFT_ATTACK, *ATTACK_NAMES) and parse_attack(text).name != "backdoor":
+        raise argparse.ArgumentTypeError(f"expected backdoor, {SHIFT_ATTACK} or one of {', '.join(ATTACK_NAMES)}")
+    return text
 
 
 def main():
@@ -171,6 +207,7 @@ def main():
     parser.add_argument("--directory", type=Path, help="holds the cluster file and the data; optional for `local`")
     parser.add_argument("--host", default="127.0.0.1", help="for `workers`: this host's name in the cluster file")
     parser.add_argument("--workers", type=int, default=256, help="for `local`")
+    parser.add_argument("--auditors", type=int, default=0, help="for `local`")
     parser.add_argument("--sites", type=int, default=4, help="for `local`")
     parser.add_argument(
         "--outage-seconds", type=float, help="for `local`: pauses a majority of the replicas after round 1"
@@ -179,7 +216,9 @@ def main():
     parser.add_argument("--seed", type=int, default=10)
     parser.add_argument("--rounds", type=int, default=300)
     parser.add_argument("--local-steps", type=int, default=500)
-    parser.add_argument("--attack", choices=("shift-constant", *ATTACK_NAMES), help="by a tenth of the workers")
+    parser.add_argument(
+        "--attack", type=check_attack, help="by a tenth of the workers; `backdoor+cautious@1350` needs auditors"
+    )
     parser.add_argument(
         "--strength", type=float, help=f"of the attack; shift-constant's is in spreads, by default {SHIFT_STRENGTH}"
     )
@@ -188,6 +227,7 @@ def main():
     )
     parser.add_argument("--parameters", type=int, default=0, help="pads the model to about this count")
     parser.add_argument("--learning-rate", type=float, help="by default the task's")
+    parser.add_argument("--weight-decay", type=float, help="by default the task's")
     options = parser.parse_args()
     if options.command != "local" and options.directory is None:
         parser.error(f"{options.command} needs --directory")

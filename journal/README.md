@@ -17,20 +17,21 @@ One file per design decision, with the options that were tried and those that fa
 | | [batch-norm](batch-norm.md), [pytorch-frozen-batch-norm](pytorch-frozen-batch-norm.md) | Freezing BatchNorm, and keeping that stable |
 | | [adam](adam.md) | One second moment per tensor |
 | | [low-rate-rounds](low-rate-rounds.md) | The drift correction after a round at a very low learning rate |
-| | [compression](compression.md) | 4 bits up and 8 bits down |
+| | [compression](compression.md) | 4 bits up and 3 bits down, with error feedback on the servers |
 | | [input-preconditioner](input-preconditioner.md), [short-rounds](short-rounds.md) | Slower steps along each layer's strongest input directions; the outer gain of short rounds, and the choice of H |
 | | [commit-average](commit-average.md), [inner-muon](inner-muon.md), [distillation](distillation.md), [audited-weights](audited-weights.md) | An average of the last commits; three leads that were not adopted |
 | | [resnet-task](resnet-task.md) | The task `resnet`, and the runs at 256 workers |
 | | [resnet-gap](resnet-gap.md) | What the ResNet's gap is made of |
 | | [round-counts](round-counts.md) | Rounds to accuracy, against periodic averaging and DiLoCo |
 | | [earlier-accuracy](earlier-accuracy.md) | Accuracy with releases 0.1.0 to 0.4.0 |
-| | [shuffle](shuffle.md) | The shuffle |
+| | [reported-figures](reported-figures.md), [release-0.5.0-figures](release-0.5.0-figures.md) | How the manual's figures were obtained; the full tables of release 0.5.0 |
+| | [shuffle](shuffle.md) | Exchanging samples through the servers, checked against the operator's hashes |
 | Robustness | [filter](filter.md), [clipping](clipping.md), [sketch](sketch.md) | The aggregation rule and its inputs |
 | | [minorities](minorities.md), [whitening](whitening.md), [released-rule-results](released-rule-results.md) | Classes that few workers hold; a design that is not built; the first rule's figures |
 | | [shard-weights](shard-weights.md) | Exempting very large shards from the cap; the weighted drift gain |
 | | [independent-attack](independent-attack.md) | Attacks built against that rule |
 | | [cnn-under-attack](cnn-under-attack.md) | Why the CNN loses more, and what reduces it |
-| | [filter-steps](filter-steps.md) | The filter's steps, and which of them earn their code |
+| | [filter-steps](filter-steps.md) | The filter's steps, which of them earn their code, and the rule's version |
 | Servers | [architecture](architecture.md) | Where the average is computed, and what is stored |
 | | [commit-protocol](commit-protocol.md) | When a round is committed and exposed |
 | | [round-deadline](round-deadline.md) | When a round is sealed |
@@ -46,7 +47,8 @@ One file per design decision, with the options that were tried and those that fa
 | | [aggregator-memory](aggregator-memory.md), [server-memory](server-memory.md) | Peak memory, and growth over a run |
 | | [baseline](baseline.md), [peer-benchmarks](peer-benchmarks.md) | The first whole version; tuning the peers fairly |
 | | [step-overhead](step-overhead.md), [rule-time](rule-time.md), [memory-passes](memory-passes.md) | The worker's cost per step; the rules' CPU time; passes over the model between rounds |
-| | [where-the-time-goes](where-the-time-goes.md) | Where the time goes |
+| | [operation-times](operation-times.md) | How long joining, `export`, `verify` and `archive` take |
+| | [where-the-time-goes](where-the-time-goes.md) | What a round of 256 workers on separate machines waits for |
 | | [download-relay](download-relay.md) | Workers relay the download |
 | | [staggered-stops](staggered-stops.md) | Workers stop in turn |
 | | [rule-state-delta](rule-state-delta.md) | The rule's state as a delta |
@@ -74,373 +76,23 @@ One file per design decision, with the options that were tried and those that fa
 | | [membership-checker](membership-checker.md) | Checking changes of the membership under faults |
 | Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [forged-state](forged-state.md) | The rule for replay audits; simulated attacks; a state that was forged before the replayed rounds |
 | | [audit-leader](audit-leader.md), [auditor](auditor.md), [real-audits](real-audits.md) | Convictions, missing states and failovers; the worker's side, the self-test, and what convicted honest workers; runs with real attackers |
-| | [taking-back](taking-back.md) | What a failed audit makes possible |
+| | [taking-back](taking-back.md) | Undoing the recent attack after a failed audit, and the quarantine |
 | | [worker-choices](worker-choices.md) | What a worker can still choose |
 | | [faulty-auditors](faulty-auditors.md) | Faulty auditors, and scripts that stop replaying |
 | Checks | [fault-checker](fault-checker.md), [fault-runs](fault-runs.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
+| | [outside-check](outside-check.md), [outside-check-installation](outside-check-installation.md) | A verdict on each promise, and on installation and earlier releases, by readers who did not write the code |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |
 
 ## Bugs
 
-- [LOSS-1: `reset-etcd` left two etcd clusters](bugs/loss-1-two-etcd-clusters.md)
-- [LOSS-2: a live launcher overwrote the next run in its directory](bugs/loss-2-forgotten-launcher.md)
-- [LOSS-3: one of two server hosts held a majority of the replicas](bugs/loss-3-one-host-majority.md)
-- [LOSS-4: a `resume` that failed had given the rounds up](bugs/loss-4-failed-resume.md)
-- [LOSS-5: restored hosts forgot the added replicas](bugs/loss-5-added-replicas-forgotten.md)
-- [LOSS-6: a clock ordered two uses of `resume`](bugs/loss-6-resume-order.md)
-- [LOSS-7: `verify` passed a backup without aggregates](bugs/loss-7-verify-backup.md)
-- [LOSS-8: the only copy of a given-up round was deleted](bugs/loss-8-given-up-round-deleted.md)
-- [LOSS-9: old cluster files lowered a raised quorum](bugs/loss-9-old-cluster-files.md)
-- [LOSS-10: replicas with different damaged records never repaired each other](bugs/loss-10-scattered-damage.md)
-- [LOSS-11: completeness of archives without an index](bugs/loss-11-unindexed-archives.md)
-- [LOSS-12: records and acknowledgements that outlived the log or a disk](bugs/loss-12-delayed-acknowledgements.md)
-- [LOSS-13: the scrub missed damage beneath cached files](bugs/loss-13-scrub-page-cache.md)
-- [LOSS-14: `verify` of a backup read the original's data disk](bugs/loss-14-external-data-directory.md)
-- [LOSS-20: a `resume` that was left on one replica gave up later rounds](bugs/loss-20-overtaken-resume.md)
-- [LOSS-21: an etcd member that skipped a swap was a stale witness](bugs/loss-21-stale-witness.md)
-- [LOSS-22: restored hosts forgot a replacement](bugs/loss-22-replacement-forgotten.md)
-- [LOSS-23: old disks went on from before the round that `resume` had kept](bugs/loss-23-rounds-before-resume.md)
-- [LOSS-24: an automatic reset of etcd forked the run](bugs/loss-24-automatic-reset.md)
-- [LOSS-25: an overtaken `resume` counted again after a second lost disk](bugs/loss-25-overtaken-resume-and-empty-disk.md)
-- [LOSS-26: an old image of the first host committed through SQLite, beside etcd](bugs/loss-26-sqlite-beside-etcd.md)
-- [LOSS-27: a growth from one host left a majority of the replicas on it](bugs/loss-27-majority-on-the-first-host.md)
-- [LOSS-28: servers without their data directory started the run again](bugs/loss-28-missing-data-directory.md)
-- [LOSS-29: a replaced host answered for its replacement](bugs/loss-29-replaced-replica-answers.md)
-- [LOSS-30: an edit that replaced every replica started the run again](bugs/loss-30-unlisted-rounds.md)
-- [LOSS-31: an outdated head marker outvoted a newer one](bugs/loss-31-outdated-marker.md)
-- [LOSS-32: a first host that kept only an etcd member did not stop a second round 0](bugs/loss-32-etcd-only-host.md)
-- [LOSS-33: moved replicas replaced rounds although `init` had said that they wait](bugs/loss-33-moved-replicas.md)
-- [LOSS-34: a moved run went on from a lagging replica](bugs/loss-34-lagging-former-host.md)
-- [LOSS-40: head markers were compared across unordered generations](bugs/loss-40-marker-of-another-resume.md)
-- [LOSS-60: one wiped former host let a moved run start again](bugs/loss-60-wiped-former-host.md)
-- [LOSS-61: a run that moved back went on from its old directories](bugs/loss-61-return-to-former-hosts.md)
-- [LOSS-62: a `resume --round 0` from before a move started the run again](bugs/loss-62-resume-before-a-move.md)
-- [LOSS-63: one edit moved two of three replicas beside a lagging third](bugs/loss-63-majority-moved-at-once.md)
-- [LOSS-70: `run` committed rounds again from an older data directory](bugs/loss-70-outdated-local-data.md)
-- [ACCURACY-1: the outer step oscillated and ruined an honest run](bugs/accuracy-1-outer-oscillation.md)
-- [ACCURACY-2: an attack on a small tensor was invisible](bugs/accuracy-2-small-tensors.md)
-- [ACCURACY-3: one worker set the spread under coordinate-wise rules](bugs/accuracy-3-median-spread.md)
-- [ACCURACY-4: reversed updates kept much of their weight](bugs/accuracy-4-reversed-updates.md)
-- [ACCURACY-5: the filter suppressed classes that only a minority holds](bugs/accuracy-5-exclusive-classes.md)
-- [ACCURACY-6: a tensor that one worker trains never changed](bugs/accuracy-6-tensor-of-one-worker.md)
-- [ACCURACY-7 and 9: colluding attackers](bugs/accuracy-7-collusion.md)
-- [ACCURACY-8: attackers with a dominant shard destroyed the model](bugs/accuracy-8-largest-shards.md)
-- [ACCURACY-13: classes on at most f workers](bugs/accuracy-13-classes-of-few-workers.md)
-- [ACCURACY-15: adaptive optimizers under skew, and rare embedding rows](bugs/accuracy-15-adaptive-optimizers.md)
-- [ACCURACY-16: the outer gain ignored a dominant shard](bugs/accuracy-16-dominant-shard.md)
-- [ACCURACY-17: a restart near the end exported a worse model](bugs/accuracy-17-late-restart.md)
-- [ACCURACY-18: faulty workers in many small sites set the buffers](bugs/accuracy-18-small-sites.md)
-- [ACCURACY-19: the damping slowed a stable IID run](bugs/accuracy-19-damped-iid-run.md)
-- [ACCURACY-20: one non-finite batch turns the fleet's statistics off](bugs/accuracy-20-one-bad-batch.md)
-- [ACCURACY-21: Adagrad and RMSprop lose their steps for rare features](bugs/accuracy-21-rare-features.md)
-- [ACCURACY-23: the limits of WRONG-32 ruined Adam under label skew](bugs/accuracy-23-adam-limits.md)
-- [ACCURACY-24: a small last batch widened the window for good](bugs/accuracy-24-small-last-batch.md)
-- [ACCURACY-25: one large input column made the others look dead](bugs/accuracy-25-small-features.md)
-- [ACCURACY-26: Adam lost its steps for rare features](bugs/accuracy-26-adam-rare-features.md)
-- [ACCURACY-27 and 40: a warm start never learned a new class of a few workers](bugs/accuracy-27-new-class-of-one-worker.md)
-- [ACCURACY-30: a small fleet lost its honest dominant shard](bugs/accuracy-30-honest-dominant-shard.md)
-- [ACCURACY-31: the bound on Adam's step slowed ADOPT](bugs/accuracy-31-adopt.md)
-- [ACCURACY-41: a flipped bit in one aggregator's sketch seed went undetected](bugs/accuracy-41-damaged-sketch-seed.md)
-- [ACCURACY-42: a higher `max_shard_weight` exempted noise from its test](bugs/accuracy-42-noise-under-a-higher-cap.md)
-- [ACCURACY-43: with f = 0, one broken worker passed the relaxed clip](bugs/accuracy-43-relaxed-clip.md)
-- [ACCURACY-44: a shrinking first layer passed the filter again](bugs/accuracy-44-large-tensor.md)
-- [ACCURACY-45: above 64 workers, the buffers' median was biased downward](bugs/accuracy-45-summary-bias.md)
-- [ACCURACY-49: with sorted shards, a short run no longer filtered `shrink`](bugs/accuracy-49-early-support.md)
-- [ACCURACY-50: with sorted shards, workers that began to attack during a run kept their weight](bugs/accuracy-50-changed-bias.md)
-- [ACCURACY-51: sorted shards in clusters of mixed sizes were filtered](bugs/accuracy-51-mixed-clusters.md)
-- [ACCURACY-52: a dominant shard that sent zero updates kept its weight](bugs/accuracy-52-zero-updates.md)
-- [ACCURACY-60: BatchNorm's buffers drift over many warm starts](bugs/accuracy-60-buffer-drift.md)
-- [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](bugs/wrong-1-rising-rate.md)
-- [WRONG-2: a warm start on other inputs is destroyed](bugs/wrong-2-warm-start.md)
-- [WRONG-3: a corrected script resumed from the refused script's model](bugs/wrong-3-stale-initial-model.md)
-- [WRONG-4: a second cluster file was the same run](bugs/wrong-4-second-cluster-file.md)
-- [WRONG-5: an optimizer's checkpoint is decayed twice](bugs/wrong-5-optimizer-checkpoint.md)
-- [WRONG-6: a LambdaLR in steps that ends above zero is counted in rounds](bugs/wrong-6-lambda-in-steps.md)
-- [WRONG-7: BatchNorm silently trains on local statistics](bugs/wrong-7-bypassed-batch-norm.md)
-- [WRONG-8: an empty batch commits a variance of 0](bugs/wrong-8-empty-batch.md)
-- [WRONG-9: one straggler made finish_by discard most steps](bugs/wrong-9-straggler-pace.md)
-- [WRONG-10: the leader's own file set `finish_by`](bugs/wrong-10-pacing-from-leaders-file.md)
-- [WRONG-11: a nested scheduler stops after one NaN](bugs/wrong-11-nested-scheduler.md)
-- [WRONG-12: assigned rates and differing schedules pass](bugs/wrong-12-assigned-options.md)
-- [WRONG-13: optimizers that write their weights back pass](bugs/wrong-13-write-back.md)
-- [WRONG-14: an upgrade kept the old release](bugs/wrong-14-version.md)
-- [WRONG-15: files of 0.1.0 pinned the outer gain in new runs](bugs/wrong-15-pinned-outer-gain.md)
-- [WRONG-16: a run that stopped after a snapshot round looked damaged](bugs/wrong-16-missing-snapshot.md)
-- [WRONG-17: an interrupt before the export led to a new run](bugs/wrong-17-interrupted-export.md)
-- [WRONG-18: a stale `failure.txt` made a healthy run look failed](bugs/wrong-18-stale-failure-file.md)
-- [WRONG-19: single workers decided the exit code and the sync time](bugs/wrong-19-claimed-outcomes.md)
-- [WRONG-20: `status` went back, or counted by the cluster file](bugs/wrong-20-status.md)
-- [WRONG-21: a new leader went on from an older filter state](bugs/wrong-21-older-filter-state.md)
-- [WRONG-22: a restarted worker replays its first batches](bugs/wrong-22-replayed-batches.md)
-- [WRONG-23: a module that caches is evaluated with stale weights](bugs/wrong-23-cached-evaluation.md)
-- [WRONG-24: validation counts against the step rate](bugs/wrong-24-validation-pauses.md)
-- [WRONG-25: smaller faults of the worker](bugs/wrong-25-worker-review.md)
-- [WRONG-26: adding workers lowered the default quorum](bugs/wrong-26-added-workers-lower-quorum.md)
-- [WRONG-27: readers took a stale or foreign directory for the run](bugs/wrong-27-stale-directories.md)
-- [WRONG-28: a standby's outdated file revoked a worker](bugs/wrong-28-stale-file-revokes.md)
-- [WRONG-29: replaced replicas lost the timings](bugs/wrong-29-lost-timings.md)
-- [WRONG-30: live replicas reported damage as an outage](bugs/wrong-30-damage-as-outage.md)
-- [WRONG-31: new runs kept `_orig_mod`](bugs/wrong-31-compile-prefixes.md)
-- [WRONG-32: BatchNorm diverges when the inputs are not centered](bugs/wrong-32-site-brightness.md)
-- [WRONG-33: a restarted BatchNorm run diverges](bugs/wrong-33-restarted-batch-norm.md)
-- [WRONG-34: a checkpoint from inside a round freezes the rate](bugs/wrong-34-scheduler-checkpoint.md)
-- [WRONG-35: a scheduler stepped every fifth step is accepted](bugs/wrong-35-missing-scheduler-calls.md)
-- [WRONG-36: a wrapped loader never reshuffles](bugs/wrong-36-wrapped-loader.md)
-- [WRONG-37: fleet BatchNorm fails with tiny batches and rounds](bugs/wrong-37-tiny-batches.md)
-- [WRONG-38: a late `wait` exported a failed run](bugs/wrong-38-late-wait.md)
-- [WRONG-39: `run` started anew while its data disk was not mounted](bugs/wrong-39-unmounted-data.md)
-- [WRONG-40: a healthy run on IID shards exited with code 8](bugs/wrong-40-converged-run-degraded.md)
-- [WRONG-41: a lowered rate is replaced by a checkpoint's initial rate](bugs/wrong-41-lowered-rate.md)
-- [WRONG-42: a raised quorum fell back at a change of leader](bugs/wrong-42-quorum-lost-at-failover.md)
-- [WRONG-43: `get_status` was one round behind `get_head`](bugs/wrong-43-status-behind-head.md)
-- [WRONG-44: `archive` omitted the timings on a slow link](bugs/wrong-44-slow-timings.md)
-- [WRONG-45: an edit of `[[workers]]` changed the sites in the summary](bugs/wrong-45-edited-sites.md)
-- [WRONG-46: `status` named a replica that had returned](bugs/wrong-46-returned-replica.md)
-- [WRONG-47: pauses keep `finish_by` from shortening the rounds](bugs/wrong-47-pauses-and-finish-by.md)
-- [WRONG-48: `--finish-by` misread some times](bugs/wrong-48-finish-by-parsing.md)
-- [WRONG-49: repeating `run` after its deadline exported a failed run](bugs/wrong-49-late-run.md)
-- [WRONG-60: a flipped bit in the commit log revoked another worker](bugs/wrong-60-damaged-revocation.md)
-- [WRONG-61: an exporter reported `no-leader` for the next night's run](bugs/wrong-61-exporter-across-runs.md)
-- [WRONG-62: the exporter reported `no-leader` while rounds committed](bugs/wrong-62-exporter-during-failover.md)
-- [WRONG-63: replaced pretrained weights were taken for another seed](bugs/wrong-63-replaced-weights.md)
-- [WRONG-64: repeated rounds shorten the last ones](bugs/wrong-64-repeated-rounds.md)
-- [WRONG-65: a checkpoint from a warm-up's first position is taken for an assigned rate](bugs/wrong-65-warm-up-checkpoint.md)
-- [WRONG-66: a checkpoint with a tensor as its rate passed for an assigned rate](bugs/wrong-66-tensor-rate.md)
-- [WRONG-67: BatchNorm after a ReLU exported a model at chance](bugs/wrong-67-dead-channels.md)
-- [WRONG-70: a cut-off replica made `export` report damage after `resume`](bugs/wrong-70-given-up-records.md)
-- [WRONG-75: a slow resumption left a partial data cache](bugs/wrong-75-killed-probe.md)
-- [WRONG-76: a replaced multi-label head passed for another seed](bugs/wrong-76-multi-label-head.md)
-- [WRONG-77: an even number of workers made BatchNorm's buffers drift](bugs/wrong-77-lower-median.md)
-- [WRONG-78: the order of registration exempted a hidden BatchNorm layer](bugs/wrong-78-registration-order.md)
-- [WRONG-79: a later deadline started a new run instead of exporting the last round](bugs/wrong-79-final-round-during-export.md)
-- [WRONG-80: `workers` reported a missed deadline for a finished run](bugs/wrong-80-overdue-after-final-round.md)
-- [WRONG-81: an exporter reported `no-leader` for a healthy run](bugs/wrong-81-reader-ignores-edit.md)
-- [WRONG-82: the leader of a replaced etcd cluster reported an old head](bugs/wrong-82-status-from-a-replaced-log.md)
-- [WRONG-83: timings of given-up rounds replaced those of the committed ones](bugs/wrong-83-given-up-timings.md)
-- [WRONG-84: `wait` exported a diverged run after a reboot](bugs/wrong-84-failed-run-exported.md)
-- [WRONG-85: `check` confirmed settings that the run ignores](bugs/wrong-85-check-ignores-round-zero.md)
-- [WRONG-86: after a cleanup, the next night's command returned the previous model](bugs/wrong-86-deleted-rounds.md)
-- [WRONG-87: `workers` exited with 0 although its scripts had left the run without a quorum](bugs/wrong-87-early-exit.md)
-- [WRONG-88: steps that were assigned to an ArrayWorker were lost](bugs/wrong-88-assigned-arrays.md)
-- [WRONG-89: a restart lost a raised quorum, or a run's failure](bugs/wrong-89-open-round-state.md)
-- [WRONG-90: a scheduler's checkpoint gave the wrong momentum](bugs/wrong-90-scheduled-momentum.md)
-- [WRONG-91: a restart discarded the batches of a queue](bugs/wrong-91-skipped-queue.md)
-- [WRONG-95: a deposed leader refused a revocation that its successor applied](bugs/wrong-95-refusal-from-a-deposed-leader.md)
-- [WRONG-96: a leader from before `resume` ended current workers](bugs/wrong-96-leader-from-before-resume.md)
-- [WRONG-97: a committed contribution was reported as refused](bugs/wrong-97-refused-second-upload.md)
-- [WRONG-100: the exporter reported a deleted archive as `archived`](bugs/wrong-100-deleted-archive.md)
-- [WRONG-105: a BatchNorm layer of a minority never got statistics](bugs/wrong-105-minority-layer.md)
-- [WRONG-106: `set_epoch` missed the sampler inside `sampler=BatchSampler(...)`](bugs/wrong-106-nested-sampler.md)
-- [WRONG-107: the capture's variables overrode a wrapper's defaults](bugs/wrong-107-capture-environment.md)
-- [WRONG-108: NaN stayed in an optimizer's parameter groups](bugs/wrong-108-group-state.md)
-- [WRONG-109: `export` gave a model that remained from another archive](bugs/wrong-109-overlaid-archives.md)
-- [WRONG-110: `run` resumed a dated backup](bugs/wrong-110-dated-backup.md)
-- [WRONG-111: the next night's command exported the last night's model](bugs/wrong-111-pending-export-after-deadline.md)
-- [WRONG-112: `check` judged a site's loss by the wrong quorum](bugs/wrong-112-check-quorum.md)
-- [WRONG-113: count columns beside a ReLU branch were taken for dead channels](bugs/wrong-113-count-columns.md)
-- [WRONG-114: a backbone that was unfrozen later kept buffers that did not fit](bugs/wrong-114-unfrozen-backbone.md)
-- [WRONG-115: `status` omitted a removed replica that the run still counted](bugs/wrong-115-removed-replica.md)
-- [WRONG-116: a validation in every few rounds made a run miss `finish_by`](bugs/wrong-116-periodic-validation.md)
-- [WRONG-117: `check` passed although the rounds did not fit on a shared file system](bugs/wrong-117-shared-file-system.md)
-- [WRONG-118: a resumed run ignored a changed unseeded buffer](bugs/wrong-118-unseeded-buffer.md)
-- [WRONG-119: readers took the old files under a mount point for the head](bugs/wrong-119-stale-mount-point.md)
-- [WRONG-120: a warm start noticed a misfit only in the first registered layer](bugs/wrong-120-reinitialized-layers.md)
-- [WRONG-121: `verify` passed a backup with one of three replicas](bugs/wrong-121-partial-backup.md)
-- [WRONG-122: a run counted as failed while its repeated command compared the initial model](bugs/wrong-122-failed-during-resumption.md)
-- [WRONG-123: a site that was added late and never delivered only caused a warning](bugs/wrong-123-late-site.md)
-- [WRONG-124: a recovering leader reported no revoked and no connected workers](bugs/wrong-124-status-during-recovery.md)
-- [WRONG-130: a failure returned after all replicas had stopped](bugs/wrong-130-ended-failure.md)
-- [WRONG-131: `resume` reported success although no round could commit](bugs/wrong-131-resume-on-one-host.md)
-- [WRONG-140: `archive` copied an edit that the run had ignored](bugs/wrong-140-ignored-edit-in-archive.md)
-- [WRONG-141: `workers` killed an evaluation after training, and exited with 0](bugs/wrong-141-killed-post-processing.md)
-- [WRONG-160: a late restart ruined BatchNorm on inputs with a large mean](bugs/wrong-160-restart-off-center.md)
-- [WRONG-170: a failed run was exported after an interrupted retry](bugs/wrong-170-interrupted-retry.md)
-- [WRONG-171: `check` counted a revoked worker until the next commit](bugs/wrong-171-check-unrecorded-revocation.md)
-- [WRONG-172: an interrupted `get_model` damaged the next call's model](bugs/wrong-172-interrupted-get-model.md)
-- [WRONG-173: a new run's `wait` exported the previous run's model](bugs/wrong-173-bundle-over-running-server.md)
-- [WRONG-174: `pullpush_left_out_workers` was 0 while all servers were down](bugs/wrong-174-left-out-metric.md)
-- [WRONG-180: a run's failure was forgotten although one replica never stopped](bugs/wrong-180-forgotten-failure.md)
-- [WRONG-200: `workers` took a run for finished after `resume` had given up its final round](bugs/wrong-200-final-round-given-up.md)
-- [WRONG-201: one outdated bundle fixed the settings of a new run](bugs/wrong-201-outdated-first-leader.md)
-- [WRONG-202: an aggregator's restart failed a healthy run as diverged](bugs/wrong-202-recovered-divergence.md)
-- [WRONG-203: a retried upload was refused, although its first copy was committed](bugs/wrong-203-retry-after-raised-minimum.md)
-- [WRONG-220: `run` resumed the original of a run that had gone on in a numbered copy](bugs/wrong-220-run-continued-in-copy.md)
-- [WRONG-221: `wait` exported a failed local run after an interrupted retry](bugs/wrong-221-wait-after-killed-retry.md)
-- [WRONG-222: the operator's reader took old files in an absolute data directory for the head](bugs/wrong-222-markers-of-another-directory.md)
-- [WRONG-223: `check` passed without comparing round 0](bugs/wrong-223-check-before-round-zero.md)
-- [WRONG-224: `verify` took a pending snapshot for damage beside a restored replica](bugs/wrong-224-pending-snapshot-of-restored-replica.md)
-- [WRONG-225: `summary.json` omitted a revocation after the last round](bugs/wrong-225-late-revocation-in-summary.md)
-- [WRONG-240: one unscaled batch ruins a BatchNorm model of two workers](bugs/wrong-240-outlier-batch.md)
-- [WRONG-241: a restart hid the misfit of a backbone that was then unfrozen](bugs/wrong-241-restart-before-unfreezing.md)
-- [WRONG-242: the order of registration decided whether the inputs were centered](bugs/wrong-242-centered-inputs.md)
-- [WRONG-243: `convert_sync_batchnorm` inside the loop left layers tied to the worker](bugs/wrong-243-converted-in-the-loop.md)
-- [WRONG-244: a parameter group that the loop added had another rate after a restart](bugs/wrong-244-added-group.md)
-- [WRONG-245: a sampler that shuffles without torch replayed its order after a restart](bugs/wrong-245-sampler-without-torch.md)
-- [WRONG-246: a warm start refits the buffers of the previous night's export](bugs/wrong-246-drifted-export.md)
-- [SECURITY-1: a worker could switch its frame budget off](bugs/security-1-uncounted-frames.md)
-- [SECURITY-2: a template from an archive admitted a revoked worker](bugs/security-2-archived-revocations.md)
-- [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](bugs/security-3-slow-reader.md)
-- [SECURITY-4: a worker made every replica log without limit](bugs/security-4-replica-log-flood.md)
-- [SECURITY-5: f workers set round 1's deadline to a day](bugs/security-5-first-deadline.md)
-- [SECURITY-6: workers can read keys that are not theirs](bugs/security-6-shared-keys.md)
-- [SECURITY-7: the upgrade forgot revocations](bugs/security-7-upgrade-revocations.md)
-- [SECURITY-8: `resume` undid a revocation](bugs/security-8-resume-forgets-revocation.md)
-- [SECURITY-9: `init --template` ignored servers of an earlier release](bugs/security-9-old-servers-up.md)
-- [SECURITY-10: a new server's keys reached the workers of its host](bugs/security-10-server-on-worker-host.md)
-- [SECURITY-11: edits of a cluster file lost its revocations](bugs/security-11-shifted-revocations.md)
-- [SECURITY-12: an edited template gave the revoked machine a certificate](bugs/security-12-edited-template.md)
-- [SECURITY-13: two more edits moved a revocation to another machine](bugs/security-13-ignored-bundles.md)
-- [SECURITY-14: replacing a worker host during a run moved a later revocation](bugs/security-14-shift-during-a-run.md)
-- [SECURITY-15: a bundle as a template readmitted a revoked worker](bugs/security-15-bundle-as-template.md)
-- [SECURITY-16: a link or a saved version as a template readmitted a revoked worker](bugs/security-16-linked-template.md)
-- [SECURITY-20: a run that was restored from its archive readmitted a revoked worker](bugs/security-20-restored-archive.md)
-- [SECURITY-25: a reset etcd cluster lacked the revocations](bugs/security-25-revocation-after-reset.md)
-- [SECURITY-35: dropping a host after an incomplete `init` readmitted the revoked machine](bugs/security-35-shift-after-incomplete-init.md)
-- [SECURITY-36: a template readmitted a worker that another operator machine had revoked](bugs/security-36-revocation-from-second-machine.md)
-- [HANG-1: a damaged kernel cache stopped every start](bugs/hang-1-kernel-cache.md)
-- [HANG-2: a name without an answer stalled healthy sites](bugs/hang-2-unanswered-lookups.md)
-- [HANG-3: a mistyped host name crashed running servers](bugs/hang-3-malformed-host.md)
-- [HANG-4: a coordinator that could not lead kept the lease](bugs/hang-4-ineligible-coordinator.md)
-- [HANG-5: a failed run showed as paused after a change of leader](bugs/hang-5-failure-lost-at-failover.md)
-- [HANG-6: persistent NaN hung a run that had revoked workers](bugs/hang-6-divergence-after-revocation.md)
-- [HANG-7: etcd kept members that had left](bugs/hang-7-stale-etcd-members.md)
-- [HANG-8: under median, one cut link stopped the run](bugs/hang-8-median-cut-link.md)
-- [HANG-9: a lower quorum did not end the filter's pause](bugs/hang-9-filter-pause.md)
-- [HANG-10: a leader that was paused during `resume` stalled the run](bugs/hang-10-leader-from-before-resume.md)
-- [HANG-11: a restarted worker crashes if the loader's length raises](bugs/hang-11-loader-length.md)
-- [HANG-12: a run that stopped inside a commit was unreadable](bugs/hang-12-stopped-inside-commit.md)
-- [HANG-13: workers behind `timeout` outlived the launcher](bugs/hang-13-wrapped-workers.md)
-- [HANG-14: `server` and `stop` failed on a host that a replica had left](bugs/hang-14-moved-replica.md)
-- [HANG-15: a host that was replaced under the same name took part again](bugs/hang-15-same-name-host.md)
-- [HANG-16: a reverted edit, or a tie among the files, kept a replacement waiting](bugs/hang-16-ignored-cluster-files.md)
-- [HANG-17: a restart during a replica's removal paused the run](bugs/hang-17-restart-during-removal.md)
-- [HANG-18: an invalid edit prevented the export](bugs/hang-18-invalid-edit.md)
-- [HANG-19: a rotated log ended the run](bugs/hang-19-rotated-log.md)
-- [HANG-20: a large fleet exhausted the leader's descriptors](bugs/hang-20-descriptors.md)
-- [HANG-21: `get_model` ignored its timeout](bugs/hang-21-download-timeout.md)
-- [HANG-22: status named no hung worker](bugs/hang-22-hung-workers.md)
-- [HANG-23: the locks of `workers` and `stop`](bugs/hang-23-host-locks.md)
-- [HANG-24: an old batch script and an empty shard](bugs/hang-24-upgrade-regressions.md)
-- [HANG-25: regional compilation crashes, and a frozen run cannot be evaluated](bugs/hang-25-regional-compile.md)
-- [HANG-26: damage in the commit log stopped the run](bugs/hang-26-damaged-commit-log.md)
-- [HANG-27: a 5 GiB model never got round 0](bugs/hang-27-large-model.md)
-- [HANG-28: make failed on Python 3.15](bugs/hang-28-newest-python.md)
-- [HANG-29: duplicate workers, handled errors and occupied ports end a run](bugs/hang-29-launcher-races.md)
-- [HANG-30: a second failure while an etcd member rejoins](bugs/hang-30-failure-during-rejoin.md)
-- [HANG-31: crashes after the main thread's end, and from WORLD_SIZE](bugs/hang-31-main-thread-and-world-size.md)
-- [HANG-32: a stale refusal discarded an acknowledged slice](bugs/hang-32-duplicate-in-report.md)
-- [HANG-33: concurrent revocations went below the quorum](bugs/hang-33-concurrent-revocations.md)
-- [HANG-34: revoking many workers failed half applied](bugs/hang-34-many-revocations.md)
-- [HANG-36: raising `min_local_steps` stalled the run](bugs/hang-36-raised-step-minimum.md)
-- [HANG-37: NaN stays in a wrapped optimizer](bugs/hang-37-wrapped-optimizer.md)
-- [HANG-38: skipping non-finite losses prevents the reset](bugs/hang-38-skipped-losses.md)
-- [HANG-40: a script that loads its own checkpoint cannot resume after an edit](bugs/hang-40-checkpoint-blocks-resumption.md)
-- [HANG-41: a loader wrapper that holds a configuration crashes](bugs/hang-41-wrapper-with-config.md)
-- [HANG-42: a scheduler with its own `step` and `get_lr` crashes](bugs/hang-42-custom-get-lr.md)
-- [HANG-43: a restarted worker with a custom sampler loads an epoch](bugs/hang-43-custom-sampler.md)
-- [HANG-50: a cancelled recovery went on](bugs/hang-50-cancelled-recovery.md)
-- [HANG-51: fixed timeouts restarted slow transfers for good](bugs/hang-51-transfer-timeouts.md)
-- [HANG-52: aggregators dropped slices that no worker sent again](bugs/hang-52-slices-of-another-generation.md)
-- [HANG-53: adding etcd to a running one-host run gave two leaders](bugs/hang-53-etcd-added-to-sqlite.md)
-- [HANG-54: a moving average of BatchNorm buffers is refused](bugs/hang-54-moving-average.md)
-- [HANG-55: a damaged initial model on the leader stopped a new run](bugs/hang-55-damaged-initial-model.md)
-- [HANG-56: `workers` never noticed a missed deadline](bugs/hang-56-overdue-after-revocation.md)
-- [HANG-57: the child of a killed wrapper survived, and blocked its restart](bugs/hang-57-orphaned-workers.md)
-- [HANG-58: a transient spawn failure ended the launcher](bugs/hang-58-spawn-failure.md)
-- [HANG-59: an argument that is not UTF-8 gave a traceback](bugs/hang-59-non-utf8-arguments.md)
-- [HANG-60: a failed `resume` left holds behind](bugs/hang-60-delayed-hold.md)
-- [HANG-61: a warm start needs more steps than the run has](bugs/hang-61-step-limit.md)
-- [HANG-62: a checkpoint from round 2 of a warm-up was refused](bugs/hang-62-warm-up-checkpoint.md)
-- [HANG-63: the comparison of a checkpoint prevented recovery from one replica](bugs/hang-63-checkpoint-blocks-recovery.md)
-- [HANG-64: an outdated leader yielded to a coordinator that could not lead](bugs/hang-64-outdated-leader.md)
-- [HANG-65: a stopped run was unreadable from another machine](bugs/hang-65-reader-on-another-machine.md)
-- [HANG-66: a failing worker 0 blocked the resumption](bugs/hang-66-broken-first-worker.md)
-- [HANG-67: another core count blocked the resumption](bugs/hang-67-rounding-blocks-resumption.md)
-- [HANG-68: a service that the workers share was killed too early](bugs/hang-68-shared-daemon.md)
-- [HANG-69: workers with scaled rates and one floor are refused](bugs/hang-69-scaled-rates.md)
-- [HANG-70: a worker that loads its checkpoint in round 1 is refused](bugs/hang-70-restart-in-round-1.md)
-- [HANG-71: a checkpoint from round 1 of a warm-up in rounds was refused](bugs/hang-71-warm-up-in-rounds.md)
-- [HANG-80: on busy cores, damage stayed unrepaired for minutes](bugs/hang-80-slow-scrub.md)
-- [HANG-90: handshakes for many slices never finished on busy cores](bugs/hang-90-handshake-collapse.md)
-- [HANG-91: the first host started a second run, which stalled the real one](bugs/hang-91-second-run-after-growth.md)
-- [HANG-92: a blocked worker 0 blocked the resumption](bugs/hang-92-blocked-first-worker.md)
-- [HANG-93: a head with under 8 classes and a seed from the job id blocked the resumption](bugs/hang-93-narrow-head.md)
-- [HANG-94: a stored drift correction ended every restart](bugs/hang-94-stored-divergence.md)
-- [HANG-95: a stream of sparse batches crashed each restart](bugs/hang-95-sparse-batches.md)
-- [HANG-96: rounds that one `resume` gave up overtook the next](bugs/hang-96-second-resume.md)
-- [HANG-100: a checkpoint from round 2 was refused after a round at a rate of 0](bugs/hang-100-zero-rate-checkpoint.md)
-- [HANG-101: an edit of `run.revoked_workers` paused the run at the next failover](bugs/hang-101-edited-revocations.md)
-- [HANG-102: ragged batches crashed every restart](bugs/hang-102-ragged-batches.md)
-- [HANG-103: a BatchNorm subclass with its own statistics was refused](bugs/hang-103-own-statistics.md)
-- [HANG-104: etcd died at its first log line after `ssh` had disconnected](bugs/hang-104-closed-log-pipe.md)
-- [HANG-105: an optimizer without a learning rate crashed](bugs/hang-105-no-learning-rate.md)
-- [HANG-106: a model that overrides `parameters` crashed](bugs/hang-106-overridden-parameters.md)
-- [HANG-107: a restarted worker skipped through a shuffled loader](bugs/hang-107-batch-comparison.md)
-- [HANG-108: disks that filled during a snapshot made the run unreadable](bugs/hang-108-snapshot-on-full-disk.md)
-- [HANG-109: two threads could define the operator for scripted BatchNorm twice](bugs/hang-109-operator-defined-twice.md)
-- [HANG-120: a decay toward the initial weights was refused](bugs/hang-120-decay-toward-anchor.md)
-- [HANG-121: the comparison of a stream's epochs destroyed its state](bugs/hang-121-probed-stream.md)
-- [HANG-130: a data cache or reordered draws blocked the resumption](bugs/hang-130-refused-resumptions.md)
-- [HANG-131: `init --template` refused the operator's own cluster file](bugs/hang-131-operator-on-a-host.md)
-- [HANG-132: one divergence disabled a worker with a gradient scaler](bugs/hang-132-collapsed-scale.md)
-- [HANG-133: a loop that skips non-finite losses never recovered](bugs/hang-133-finite-divergence.md)
-- [HANG-134: a restarted worker deadlocked on its stream's lock, or closed its generator](bugs/hang-134-probed-epochs.md)
-- [HANG-135: `train.sbatch` did not resume after an edit of the cluster file](bugs/hang-135-resubmitted-job.md)
-- [HANG-136: an aggregator that only the servers reached stopped the run](bugs/hang-136-unreachable-aggregator.md)
-- [HANG-137: a worker downloaded a given-up round forever](bugs/hang-137-given-up-download.md)
-- [HANG-138: an aggregator that restarted with an edited `rounds` stopped a one-site run](bugs/hang-138-flapping-aggregator.md)
-- [HANG-139: the leader dropped the uploads of workers added during a sealed round](bugs/hang-139-added-workers-receipts.md)
-- [HANG-140: compiled BatchNorm failed on older releases of torch](bugs/hang-140-older-torch.md)
-- [HANG-141: a template for new server hosts waited for an operator](bugs/hang-141-template-for-new-hosts.md)
-- [HANG-142: a restart ran a stream's cleanup code](bugs/hang-142-stream-cleanup.md)
-- [HANG-150: one full disk kept all replicas from starting](bugs/hang-150-load-on-full-disk.md)
-- [HANG-180: a running worker never contributed again after its `site` was edited](bugs/hang-180-changed-site.md)
-- [HANG-181: `stop` left the servers running after an edit of `data_directory` or the host's name](bugs/hang-181-stop-after-edit.md)
-- [HANG-182: the exporter exited at a stopped run's damaged record](bugs/hang-182-exporter-damaged-record.md)
-- [HANG-190: a sealed change of the replicas outlasted its edit](bugs/hang-190-reverted-replica-change.md)
-- [HANG-191: workers followed the leader of a replaced etcd cluster](bugs/hang-191-epoch-after-reset.md)
-- [HANG-192: a killed worker's late upload displaced its successor's slice](bugs/hang-192-late-duplicate.md)
-- [HANG-193: a leader that the workers could not reach never yielded](bugs/hang-193-unreachable-leader.md)
-- [HANG-220: `stop` left the servers running after an edit if the reference file was missing](bugs/hang-220-stop-without-reference-file.md)
-- [HANG-221: `workers` outlived a failed run whose servers were stopped](bugs/hang-221-workers-after-failed-run.md)
-- [HANG-240: a scaler that was created during the run collapsed for good](bugs/hang-240-late-scaler.md)
-- [HANG-241: a loop that skips `scheduler.step()` when the scale changes was refused mid-run](bugs/hang-241-rare-missing-calls.md)
-- [OTHER-1: every worker uploaded again at a change of leader](bugs/other-1-failover-uploads.md)
-- [OTHER-2: NaN stays in the optimizer of a late worker](bugs/other-2-late-divergence.md)
-- [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](bugs/other-3-unrecorded-refusals.md)
-- [OTHER-4: the documents contradict each other](bugs/other-4-contradictions.md)
-- [OTHER-5: smaller broken promises](bugs/other-5-minor-promises.md)
-- [OTHER-6: the next night got the deadline of the one that had just ended](bugs/other-6-next-night-deadline.md)
-- [OTHER-20: a worker logged `resume` as a wrong download](bugs/other-20-resume-as-wrong-download.md)
-- [OTHER-21: a worker had less weight than its record says](bugs/other-21-unrecorded-tensor-weight.md)
-- [OTHER-22: the exporter exited between two runs and at a renewal of certificates](bugs/other-22-exporter-exits.md)
-- [OTHER-23: `Client.archive` copied an invalid cluster file over a valid one](bugs/other-23-invalid-archived-file.md)
-- [OTHER-24: the servers of a nested launcher outlived it](bugs/other-24-nested-launcher.md)
-- [OTHER-25: with aiohttp 3.14.1, `get_status` reported a healthy leader as unreachable](bugs/other-25-false-read-timeouts.md)
-- [OTHER-26: `get_head` raised IndexError when a record vanished](bugs/other-26-vanished-record.md)
-- [OTHER-27: infinity stayed in Adam's state](bugs/other-27-infinite-state.md)
-- [OTHER-28: a coordinator logged a traceback for a reset handshake](bugs/other-28-abandoned-handshake.md)
-- [OTHER-45: concurrent `archive` commands exited with 2](bugs/other-45-concurrent-archive.md)
-- [OTHER-50: pruning during a run raised a bare KeyError](bugs/other-50-pruning.md)
-- [OTHER-60: a truncated sketch seed was accepted](bugs/other-60-truncated-sketch-seed.md)
-- [TEST-1: the test suite could run forever](bugs/test-1-suite-hangs.md)
-- [TEST-2: the fault harness avoided bugs](bugs/test-2-harness-gaps.md)
-- [TEST-3: tests were changed after a failure, with no second reader](bugs/test-3-changed-tests.md)
-- [TEST-4: cluster and fault tests did not use the default settings](bugs/test-4-pinned-settings.md)
-- [TEST-5: platforms that were never run](bugs/test-5-untested-platforms.md)
-- [TEST-6: a test's injected damage did not always reach etcd](bugs/test-6-invisible-damage.md)
-- [TEST-7: two fault tests expected exactly three contributions](bugs/test-7-delivered-before-kill.md)
-- [TEST-8: a test counted the connections of an aggregator that had no slice](bugs/test-8-late-aggregator.md)
-- [WRONG-281: `check` passed a differing cluster file right after the start](bugs/wrong-281-check-after-start.md)
-- [HANG-360: one worker's header stopped the whole run](bugs/hang-360-large-integer-in-a-header.md)
-- [HANG-480: an outgoing connection took the port of a local server](bugs/hang-480-ephemeral-port.md)
-- [WRONG-501: an honest drift correction failed its audit at 3 bits](bugs/wrong-501-site-sum-rounding.md)
+[bugs/](bugs/README.md) has one file for each bug, indexed by its id. These entries cover several:
+
 - [The open accuracy bugs](accuracy-open.md)
-- [A replica that was slow once stayed slow](bugs/hang-slow-replica-flooded.md)
 - [Suspected bugs of the commands that did not occur](refuted-launcher-leads.md)
 - [Leads on the round's path that needed no change](round-path-leads.md)
 - [Leads about the PyTorch worker](worker-leads.md)
+- [What the corrections of releases 0.2.0 to 0.2.3 cost](release-costs.md)
 
 ## Attempts that are not in the product
 

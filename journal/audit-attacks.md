@@ -4,7 +4,7 @@ Everything here is simulated. The first section is about [version 2](taking-back
 
 ## Version 2
 
-`python -m benchmarks.audits SUITE --jobs 0` prints the stored runs, and docs/robustness.md has the summary. With `--results` naming a new file and without `--jobs 0`, it runs a suite.
+`python -m benchmarks.audits SUITE --jobs 0` prints the stored runs. [reported-figures.md](reported-figures.md#attacks) has later runs with 3-bit sums, in which a late backdoor costs `cnn` up to 4.2 points. With `--results` naming a new file and without `--jobs 0`, it runs a suite.
 
 An audit takes its replayed rounds plus 0.2, and its verdict arrives 1.5 rounds later, which matches the real median of five rounds. A second replay also needs a witness. The auditors are 3.9% of the fleet at 256 workers; no other share was run.
 

@@ -83,6 +83,8 @@ The correction is linear in the uploads and the aggregates, so the leader follow
 A worker corrects by its update before rounding, and the leader sees it after rounding. The first guess was that 4-bit errors are about 0.15 of the norm and independent. Late in a run the residual reaches 0.4 of the update, and repeats from round to round, because small values
 never reach a level. The first study's 0.05 spreads alone would thus have reset honest workers; its oracle had no quantization.
 
+The download's rounding needs no tolerance: see [WRONG-501](bugs/wrong-501-site-sum-rounding.md).
+
 The rates come from each worker's header. The fleet's median would leave nothing to choose, but in a warm-up a straggler's mean rate is a third of it. A false rate fails the replay of its round, and amplifies at most tenfold. So a rate that falls faster than the median's pins that round.
 
 ## The same bits on every CPU, in linear time

@@ -76,6 +76,9 @@ Measured on one loaded machine, for ResNet-50 with momentum, whose state is 400 
 The correction and the residual are not copied, since they do not change during the steps. Of the remaining copies, the optimizer's fell from 71 ms to 45 with one allocation for all tensors. Reusing that memory gave 39, which did not pay for the aliasing.
 Reading the state with `load_file` replaced a read and a parse of 0.64 s.
 
+In release 0.5.0 that state is 300 MB. Hashing and storing it takes 0.16 s of CPU time on another thread, half of it while the worker waits for the commit, and adds 2 to 20 ms to the training thread
+(one quiet machine, `python -m benchmarks.worker_cost round --audited`). Sending it comes on top of that.
+
 ## Honest workers under faults
 
 `benchmarks/audit_soak.py` ran five workers of a small BatchNorm network and two auditors on one machine, once for each scenario of `harness/audited_script.py`. Those have NaN batches, a gradient scaler, accumulation, loader workers, an added group and `create_batches`.

@@ -80,7 +80,7 @@ the gradients of all earlier layers: it acts like a lower rate, at a rate that i
 ## Inputs that do not fit
 
 The function is kept only if it is worth keeping: on inputs of five times the scale, the prototype's rebase ended at 34% and a reset at 64%. The first layer shows that, since it hardly drifts: in ten exports its mean was within 0.05 and its deviation within 4%.
-The leader pools 32 of its channels from the headers. Cold starts commit the variance within a worker, so it accepts anything between that and the pooled one.
+The leader pools 32 of its channels from the headers. Cold starts commit the variance within a worker, so it accepts anything between that and the pooled one. That check [errs in both directions](bugs/accuracy-500-small-input-shift.md).
 
 Failing the run when a backbone is unfrozen in round 6 of 8 lost the night. So only round 1 is refused, and later the fleet commits a reset, which is what plain BatchNorm does.
 `reset` is a committed flag and not a change of the initial model, so frozen layers keep their buffers until they train.
@@ -133,3 +133,17 @@ Measured on one machine with `python -m benchmarks.batch_norm`: short runs of 4 
 | The same with IID shards | -0.1 | -0.2 | 0.6 |
 
 With two classes per worker and a plain loss, a warm start at the cold start's rate ends 2.3 points below release 0.2.3, and at a fifth of that rate 3.0 above it. Lower the rate for a warm start.
+
+## Repeated on release 0.6.0
+
+Measured once, on one machine, on seed 70. Each warm start continues this release's own export. The stored figures of release 0.2.3 for that seed are in parentheses.
+
+| | `cnn` | `resnet` | `resnet50` |
+|---|--:|--:|--:|
+| Cold start | 52.8 (52.8) | 78.2 (79.4) | 70.8 (71.5) |
+| Warm start at a fifth of that rate | 54.3 (54.1) | 79.7 (80.8) | 73.4 (73.6) |
+| Warm start at the same rate | 56.4 (55.8) | 79.0 (79.8) | 72.8 (71.7) |
+| Largest change in ten warm starts in a row at a rate of 1e-7 | 0.00 | 0.02 | 0.02 |
+| Loss to one batch times 1e8, and to one times 255 | | | 0.2 and 0.7 |
+
+The cold starts of `drift` ended at 51.9 (56.6) and, on seed 71, at 63.2 (60.8). One seed cannot show a difference of 0.3 points, and the comparison on five seeds was not repeated.

@@ -93,3 +93,5 @@ The table shows what it costs to replace 5 of 20 workers: the most that any of t
 | Dirichlet 0.1, constant | 0.7; 2.4 | 0.8; 1.4 |
 | Five classes per worker, decaying | 0.7; 2.4 | 6.8; 26.4 |
 | Five classes per worker, constant | 3.5; 11.0 | 11.9; 33.1 |
+
+With release 0.6.0 in development, the same command gives 0.6; 1.2, 0.9; 7.6 and 2.5; 8.7 with copies, and 0.8; 1.8, 6.5; 30.8 and 8.5; 28.2 without.

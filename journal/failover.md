@@ -104,3 +104,37 @@ A takeover still has about 20 round trips in sequence (counted): four requests t
 
 On real machines with the reference job, every process of the leader's host was frozen at peak traffic, once. That added 6.1 s: 3.4 s until the next leader, and 4.3 s from there to the commit, with all 256 workers.
 A frozen host's kernel still answers, so the timeouts of 2 s and the wait for its aggregator apply in full. The second part was not traced.
+
+## A frozen host, with latency
+
+To trace it, `benchmarks.slow_hosts` got the fault `frozen-leader` and the option `--round-trip-ms`. This kernel has no netem, so a process delays the packets through a TUN device. One takeover at 55 ms, in seconds from the freeze:
+
+| Until | Phase | Why |
+|--:|---|---|
+| 2.1 | Both standbys suspect the leader | The silence of one lease. etcd's own election, of 1 to 2 s, is hidden in it. |
+| 2.4 | One is elected | Four requests to etcd in sequence |
+| 3.0 | It has recovered the run | About ten round trips |
+| 3.7 | It places the slices | It waits 0.7 s for the frozen aggregator. The others answer in 0.13 s. |
+| 3.8 | The seal | The workers send that aggregator's slices again. |
+| 4.7 | The commit | The exchange and the commit, which any round has |
+
+| Option | Verdict |
+|---|---|
+| Never wait for the aggregator on the former leader's host | If only the coordinator has stopped, that aggregator could lose its slices in a race with the others' first reports. |
+| While the leader's reply is overdue, ping the aggregators of its host, and do not wait for them if none has answered in 1.5 s | Chosen. It deposes nobody sooner, so it adds no false failover. |
+| Depose after 1 s if all servers of the host are silent | It would gain 1 s. But an overloaded host looks the same, and that is the case for which the lease is 2 s. |
+| A shorter election timeout in etcd | It would help only a lost host that has both leaders, and a loaded member would start elections. |
+| Overlap the reads of the recovery | About 0.2 s (counted), in the code on which P1 and P2 rest. |
+
+Seconds added to the round, measured on one machine with 55 ms between sites, alternating with release 0.5.0. The history checker found no violation.
+
+| Fault | Runs of each | 0.5.0 | Now | Target |
+|---|--:|--:|--:|--:|
+| The leader's host is frozen; 16 workers, 2 million parameters | 9 | 4.4 (4.0 to 5.4) | **3.7** (3.3 to 3.8) | 2.5 |
+| The same with 64 workers, 10 million parameters and stragglers | 3 | 4.6, 4.5, 4.0 | **3.7, 4.0, 2.9** | 2.5 |
+| The leader's host is lost | 3 | 3.6, 3.9, 2.9 | **2.8, 3.5, 3.9** | 2.5 |
+| An aggregator's host is lost | 3 | 1.4, 1.7, 1.6 | 1.3, 1.5, 1.9 | 2.5 |
+| The leader's site is lost | 3 | 2.4, 3.4, 3.6 | 3.1, 2.5, 3.2 | 5 |
+
+Without latency, a frozen leader's host adds 2.2 s in each of three runs, a lost one 1.1 to 2.0, a lost aggregator 1.3 to 2.1, and a lost site 1.2 to 1.8. So the leader's target holds only without latency, and the earlier tables flattered it.
+In two traces of a lost host, the standbys knew after 0.9 s, but etcd had lost its leader too and answered only after 1.2 and 2.0 s. The reference job was not run again; by this gain, its 6.1 s would be about 5.5 (computed).

@@ -2,7 +2,72 @@
 
 [fault-testing.md](../docs/fault-testing.md#results) has the current results. This page keeps what failed.
 
+## Release 0.6.0
+
+[The outside check](outside-check.md) injected 501 faults on one machine, with three to seven cores for each cluster. No check of P1 to P4 failed, and no run stalled.
+The product's code was that of commit 81ef120, apart from comments and help texts. The last three seeds ran on 911306b.
+
+| Seed | Options of `benchmarks.faults` | Faults | Rounds | Violations |
+|---|---|--:|--:|--:|
+| 9300 | None | 45 | 275 | 0 |
+| 9900 | `--relay --retention --download-bits 3` | 19 | 136 | 0 |
+| 9904 | The same, with 600,000 parameters | 19 | 85 | 0 |
+| 9920 | `--relay` | 25 | 167 | 0 |
+| 10901 | `--kind membership --overlap-probability 0.5 --parameter-count 0` | 26 | 226 | 0 |
+| 10902 | `--relay --retention --download-bits 3` | 45 | 303 | 2 |
+| 10902 | The same, with the corrected harness | 45 | 355 | 0 |
+| 10903 | `--default-settings --local-steps 100` | 45 | 412 | 0 |
+| 10904 | `--unequal-shards --retention` | 35 | 187 | 0 |
+| 10905 | `--relay --kind relays` | 18 | 120 | 0 |
+| 10906 | `--retention`, with `resume`, catch-up and archives; 300,000 parameters | 14 | 251 | 0 |
+| 10907 | As 10901, with `--rule median` | 22 | 135 | 0 |
+| 10908 | `--download-bits 3 --aggregator-count 8`; 300,000 parameters | 25 | 168 | 0 |
+| 10909 | `--relay` | 25 | 165 | 0 |
+| 10911 | `--replica-count 5`; 300,000 parameters | 21 | 213 | 0 |
+
+The first four had [failed liveness checks](#development-builds-of-050) on an overloaded machine. Three repeated their logged plans. Seed 9900 had failed before its first fault, so its plan is unknown.
+They now pass, though on later code, which supports overload as the cause without proving it.
+
+| Faults, of 158 of the 200 kinds | Count |
+|---|--:|
+| Killed, paused and restarted processes | 123 |
+| Membership changes and revocations | 99 |
+| Cluster files | 54 |
+| Hostile workers | 38 |
+| Power losses | 33 |
+| Disks and lost state | 31 |
+| Network, slow servers and clocks | 21 |
+| Hostile relays | 13 |
+| `resume` and `reset-etcd` | 10 |
+| Archives | 7 |
+
+**The failure of seed 10902** was the harness's. `resume` gave up two rounds that `archive --follow` had copied, so that command raised IntegrityError, as a reader must. `check_liveness` counted its exit and its traceback.
+The harness now stops it before `resume`, and starts a new archive afterwards. No error is excused, and a second reader accepted the change. In seed 10906, the new archive copied the deleted rounds from the old one.
+
+### Audited runs
+
+A separate script deployed `benchmarks.training_worker` with the product's launchers on loopback addresses: 12 workers in four sites, one of which flipped labels, two auditors, two spares, relays and `archive --follow --keep-rounds 8`.
+Each run had 330 rounds of 40 steps, and 36 faults. The history checker and the checks of audits found no violation, and both archives verified.
+
+| Seed | Bits | Attacker convicted in round | Passed audits | Largest correction error, of the tolerance | Honest workers suspended |
+|---|--:|--:|--:|--:|--:|
+| 10900 | 3 | 8 | 1,001 | 0.16 | 1 |
+| 10910 | 8 | 6 | 958 | 0.17 | 2 |
+
+The faults were 21 kills of one aggregator, 3 of all aggregators and 2 of a site, each just after a commit; 3 kills of the leader and 7 freezes of its host; 4 emptied server hosts; 4 storage outages; 4 kills of an auditor; 17 killed or paused workers; and 7 worker hosts that were down or frozen for 75 s.
+Three of those seven were suspended ([WRONG-621](bugs/wrong-620-long-restart.md#wrong-621-what-stays-open)). Two were suspects when they were killed. The third was frozen, so its connection stayed open, and the order counted as sent.
+
 ## Release 0.4.0
+
+Runs on one machine injected 407 faults, and no safety check of P1 to P4 failed.
+
+| Runs | Seeds | Faults | Rounds |
+|---|---|--:|--:|
+| Aggregates of 3 bits, with four or eight aggregators | 8300, 8311, 8312, 8317 | 144 | 721 |
+| Aggregates of 8 bits, also with unequal shards, five replicas or `median` | 8301, 8310, 8313 to 8316 | 191 | 1,781 |
+| The same, after the last fixes of replicas, slow servers and the data path | 8318 twice, 8319 | 72 | 829 |
+
+The suite's workers cannot be audited. So three audited runs of six PyTorch workers and two auditors got 57 simpler faults from a separate script: killed and paused processes, and emptied disks. They passed `check_durability`, `check_order` and the checks of audits. All 3,034 audits passed, and no worker was suspended.
 
 | Seed | Failure | Cause | Afterwards |
 |---|---|---|---|

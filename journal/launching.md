@@ -3,7 +3,7 @@
 ## Slurm
 
 `train.sbatch` had only run against stand-ins for `srun`. `benchmarks/slurm.sh` starts Debian's Slurm 22.05.8 with five `slurmd` in namespaces of their own, and sets one node to `DOWN` after round 5 of 30.
-The script needed no change. With a worker's node down, the job exits with 0 and its rounds verify. One machine shows no shared file system's locks or caches, no cgroups and no GPUs.
+The script needed no change. With a worker's or a server's node down, the job exits with 0 and its rounds verify. One machine shows no shared file system's locks or caches, no cgroups and no GPUs.
 
 ## Kubernetes: how a pod gets its bundle
 

@@ -57,4 +57,17 @@ All candidates share the samples of a tensor, since a teacher's 48 equal layers 
 
 **Wrong guess.** One pass over `gc.get_objects`, inside a single call into C, looked safe. It still held tuples that other threads were building, which then failed with a `SystemError`. The search asks for the referrers of tensors instead.
 
-What remains (WRONG-460) has no tensors with a module's shapes, or no container that lasts: a NumPy array, a flat vector, or a dict that each update builds anew.
+## Averages that no search finds (WRONG-460, open)
+
+These have no tensors with a module's shapes, or no container that lasts: a NumPy array, a flat vector, or a dict that each update builds anew. Up to release 0.5.0 a script could not even declare them.
+
+| Option | Verdict |
+|---|---|
+| Extend the search | The garbage collector does not track NumPy arrays, and a replaced vector is held only by a local variable. Each further form would need one more heuristic. |
+| Refuse a script that reads the weights between steps | Logging a weight's norm is the same read, and seeing it needs the mode that the table above rejects. |
+| Accept the array or the vector itself in `moving_averages=` | `average = decay * average + ...` leaves the declared object behind, with no sign of it. So that form is refused. |
+| **Accept a function that returns the current average** | Chosen. All four forms of the test equal the formula on the stored commits, to 1e-4. A function that returns a new copy at each call is refused, by comparing the addresses of two calls. |
+
+An average of these forms that the script does not declare still follows one worker, and keeps its expected failure.
+
+The new test also found a fault. If the script still referred to the first version of a replaced dict, the search paired that dict too, and its constant samples replaced those of the declared average. The measured decay was then 1, and the average stayed at the initial model.

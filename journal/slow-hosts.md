@@ -70,7 +70,76 @@ With 64 workers and a loss every 15 s, the throughput went from 93.4% to 98.1% a
 
 ## Measurements
 
-[The manual](../docs/slow-servers.md#measurements) has the benchmark's figures. The three cases at the top, on the same loaded machine:
+Measured on one machine with release 0.6.0 in development: `python -m benchmarks.slow_hosts`, three runs, each cluster on three or four cores of its own, with a network namespace for each host and no latency. The run has 16 workers in four sites,
+2 million parameters, rounds of 2.4 s, two aggregators a site and three replicas. The history checker found no violation. The virtual machine's cores were contended in the first run. [Lost and frozen hosts](failover.md#a-frozen-host-with-latency) have their own table.
+
+| Fault | Seconds added to the first five rounds | Round time afterwards (target 1.25x) | Accepted in the worst site afterwards (target 95%) |
+|---|--:|--:|--:|
+| A host with only an aggregator has 10 Mbit/s | 3.3, 0.5, 7.5 | 0.99x to 1.00x | 100% |
+| A host with an aggregator, a replica and a standby has | 1.2, 1.9, 0.9 | 0.98x to 1.16x | 100%, **88%, 56%** |
+| The leader's host has; the lead moves | 6.1, 8.4, 17.2 | 0.99x to 1.05x | 100% |
+| The same, with one aggregator a site | 27.7, 32.6, 16.6 | 0.98x to 1.04x | **75%**, 100%, 100% |
+| The host of etcd's leader has | 5.0, 10.3, 7.2 | 1.01x to 1.11x | 100% |
+| A site's only aggregator has 10 Mbit/s outward | 9.8, 8.0, 7.9 | 0.99x to 1.02x | 100% |
+| An aggregator is cut from the other sites' second hosts | 9.3, 7.0, 7.5 | 0.98x to 1.01x | 100% |
+| An aggregator runs for 20 ms in every 520 | 4.8, 1.7, 1.8 | 0.98x to 1.01x | 100% |
+| The leader does | 0.6, 1.0, 5.7 | 0.99x to 1.02x | 100% |
+
+For the churn, one of 64 equally fast workers with a tiny model was stopped at each interval, and replaced on an empty disk 5 s later (`churn-60` and `churn-15`, with `--workers-per-site 16 --parameter-count 0`).
+The figure is the committed steps per second, relative to the 12 to 36 rounds before. A figure above 100% means that the control was disturbed, so the noise is about three points. A replacement that takes a minute to start would cost a further 1.4 points
+at 60 s and 5.7 at 15 s (computed), which no protocol can avoid.
+
+| Training per round | A worker lost every 60 s | Every 15 s |
+|---|--:|--:|
+| 13 s | 103.0%, 99.8%, 98.0%; on a loaded machine 98.4% | 101.2%, 97.6%, 96.3%; on a loaded machine 97.3% |
+| 3 s | 104.3%, 102.2%, 100.9% | 98.6%, 100.7%, **92.5%** |
+| Target | 97% | 95% |
+
+### A slow host that also has a replica
+
+The second row misses "within five rounds". In 18 more runs, five were under 95% in rounds 6 to 11 (67% to 92%), and all had every worker back by round 9. Either an exchange times out and the host is avoided within that round,
+or the rounds go on without the site, and the survey takes two to five of them, which is 5 to 12 s. With rounds of 13 s that would be one or two (computed).
+
+The guess was that the site's workers then stay behind, since their other aggregator fetches the missed rounds from the site's replica, on the slow host. A prototype read last from replicas whose host had no aggregator in the placement.
+That is a cause, but the smaller one: the incomplete rounds after the verdict fell from 2.7 to 1.5 on average, and four of 18 runs still missed the target. It was not adopted, since it changes every catch-up after a lost aggregator for one round's gain.
+
+The same runs had six slow leaders with one aggregator a site. Their first round took 14 to 25 s longer, and 41 s once with the prototype. All had every worker back within five rounds.
+
+### Slow only outward
+
+With a link that the kernel limits, the only aggregator of a site was avoided in four of four runs. The fourth shared its cores with tests, and its later rounds took 1.47x. Probably its acknowledgements wait in the same queue, so its workers upload slowly too. The case in which uploads stay fast remains open, with an expected failure.
+A peak rate toward the workers would not decide it: behind a slow link between sites, that peak is the link's rate times the number of readers, which for a few workers looks like a slow host. An exact test needs the site's workers to probe another site, which was not built.
+
+## Measurements of release 0.5.0
+
+These figures were measured with `python -m benchmarks.slow_hosts` on four cores of one loaded machine, with a network namespace for each host. The run has 16 workers in four sites, 2 million parameters, rounds of 2.6 s,
+two aggregators a site and three replicas. The history checker found no violation. On real machines, the reference job has had only one fault: freezing every process of the leader's host at peak traffic added 6.1 s, which **misses** the target of 2.5 s.
+
+| Fault | Seconds added to the first five rounds | Round time afterwards | Accepted in the worst site afterwards |
+|---|--:|--:|--:|
+| One of a site's two aggregators has 10 Mbit/s | 0.4 | 0.96x | 100% |
+| The leader's host has 10 Mbit/s | 6.2 | 1.03x | 100% |
+| The same, with one aggregator a site | 18.6 | 1.06x | 100% |
+| Another replica's host has 10 Mbit/s; that of etcd's leader | 4.0; 9.9 | 0.99x; 1.01x | 100% |
+| An aggregator is cut from the other sites' second hosts | 7.6 | 1.04x | 100% |
+| An aggregator runs for 20 ms in every 520; the leader does | 0.4; 4.6 | 0.95x; 1.07x | 100% |
+
+| Lost during the exchange | Seconds added to that round | Target |
+|---|--:|--:|
+| An aggregator's host | 1.5 to 1.7 | 2.5 |
+| The leader's host | 1.2 to 1.9 | 2.5 |
+| The leader's site | 1.8 | 5 |
+
+In the runs below, one of 64 equally fast workers was stopped at each interval, and replaced on an empty disk 5 s later (`churn-60` and `churn-15`, with `--workers-per-site 16 --parameter-count 0`).
+The figure is the committed steps per second, relative to the rounds before. Other load on the machine moves it by about three points.
+
+| Training per round | A worker lost every 60 s | Every 15 s |
+|---|--:|--:|
+| 13 s | 98.8% | 96.4% |
+| 3 s | Not run | 98.1% |
+| Target | 97% | 95% |
+
+The three cases at the top, on the same loaded machine:
 
 | Fault | 0.3.0 | Now |
 |---|--:|--:|

@@ -56,3 +56,5 @@ A whole night has both costs, and at 1 Gbit/s the snapshot and 15 aggregates tak
 **Wrong guess.** "One round at a time is gentle and fast enough." On overloaded cores a small round took 2 s, for its dozen thread hops and round trips, and a fault test timed out. Small rounds are now copied up to 4 MiB at a time.
 
 **Limit.** A second failure used to pause the run with the history on one disk. Now the run goes on, with the history on the same one disk. A third failure before the copy ends loses the early rounds in both designs, but the head survives in this one.
+
+With release 0.6.0 in development, on four idle cores, the two runs of the last table vote after 4.8 to 7.1 s and 4.9 to 7.0 s, and have every round after 10.6 to 14.3 s and 7.7 to 10.9 s (three runs each). With a second host replaced during the catch-up, the longest round took 5.5 s.

@@ -83,3 +83,8 @@ Both waits remain, since any replacement needs CUDA code that could not be run:
 
 - `found_inf` could be read one step late, through an event, which would not drain the device's queue. The first of several skipped steps would then count as a step.
 - A step schedule computes a tensor learning rate on the device, and BatchNorm's coefficients need it on the host. The scheduler would have to run on a copy of the groups. A float, or a tensor on the CPU, causes no wait.
+
+## Other figures
+
+On a CPU, a whole step of release 0.1.0 took 5% longer for ResNet-50, and 15 to 30% longer for the demo's tiny models (`python -m benchmarks.step_overhead`).
+For ResNet-50 the drift correction is 400 MB of memory traffic per step, for which a GPU with 1.5 TB/s needs 0.3 ms (computed). The host waits for the device about once in 32 steps.

@@ -140,10 +140,59 @@ In the second, the site that was cut off held the leader, and the cut added **6.
 - **Training.** The tasks, batches and stragglers of [the simulator](../docs/accuracy.md#method): H = 500, 300 rounds, seed 10.
   Steps are slowed to 2.2 s a round for the median worker, so that several workers can share a core.
 - **Machines.** Each site has a server machine of 2 cores and two worker machines of 8 cores. `cnn` has five worker machines
-  in each site, and sites of 65, 65, 65 and 61 workers. Links are those of [the reference benchmark](../docs/performance.md#the-reference-benchmark).
+  in each site, and sites of 65, 65, 65 and 61 workers. Links are those of [the reference benchmark](../docs/performance.md#the-reference-fleet).
   The fault-free `mixture` and `cnn` runs shared them, each sending under 5 MB per site and round. Traffic passes through
   tunnels that use the machines' cores, and the processors' speeds differ. TLS, fsync and etcd are on.
 - **Attack.** 25 workers of one site add the same random direction, 0.06 spreads long, to their own updates in every round.
   The [more harmful colluding attacks](../docs/robustness.md) read the honest updates, and are only simulated.
 
 The marked tensor had 262,400 values near 1e-9, and the model three slices.
+
+## With auditors, spares and 1,500 rounds
+
+### What the benchmark needed
+
+- The workers are now a training command of `pullpush workers` and `pullpush auditor`, so restarts, takeovers and replays take the product's own path.
+- A mark was random, and was added after the worker's last hook. An auditor must compute the same bytes, so it is now a hash of the index, the parent and the step count, added in `on_round_end`. The price is that two tries of one round by one worker can have the same mark.
+- The checker took a spare's takeover of a convicted host for a violation, since that host had been present seconds before. It now reads the roster's dismissals.
+- The attack is the backdoor that pauses under suspicion. It cost the most accuracy of [the eight real attacks](real-audits.md#late-and-evasive-attackers), and it edits only the data, so the marks stay readable. It begins at 90% of the run, as in the simulator, which leaves the least time to recover.
+
+### The rehearsal
+
+Measured on one machine, on six shared cores: 32 workers, 3 attackers from round 40, 2 auditors, 5 spares and 300 rounds of 100 steps. Four workers were killed, the leader's host was replaced at a new address, and a replica returned empty.
+The attackers were convicted by round 56, all 506 audits of honest hosts passed, and the model reached 87.2%. P1 to P4 held. The membership checks reported only the takeovers above and the edit of the file, which I had not recorded.
+
+### The question for separate machines
+
+Do P5 and P6 hold at 256 real workers over 1,500 rounds, with real verdict delays, while hosts and links fail? One machine cannot say. A worker used 0.26 s of CPU a round and 430 MB with its launcher, so 256 of them and 25 spares need 120 GB,
+and 67 core-seconds a round beside the servers and auditors. With 32 cores, steps would wait for a core and not for a straggler, and there would be no link to cut or slow down.
+
+The smallest fleet has 13 workers on each machine of four cores, two server machines a site, a core for each of ten auditors, and three machines for the spares. The fault-free run needs the same links and machines to be comparable, so it runs beside the other: 240 cores in all, for under an hour.
+
+### The runs
+
+Measured on real machines (virtual, all of one processor model) at fc8f8b3, with seed 77. The two runs ran at the same time, once each, and took 40 and 43 minutes. [The manual](../docs/whole-job.md) has the results.
+Later commits changed the product in ways that this job did not run: `git log fc8f8b3.. -- src` lists them. The only one on its path is the one-line fix of SECURITY-780, which concerns audits of absent workers.
+
+| Accuracy at round | 150 | 300 | 600 | 900 | 1,200 | 1,350 | 1,500 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Fault-free | 87.45 | 88.42 | 89.22 | 89.55 | 89.80 | 89.87 | 89.84 |
+| Attack and faults | 86.75 | 87.89 | 88.80 | 89.17 | 89.36 | 89.36 | 89.32 |
+
+The simulator gives 89.66 for the fault-free run, and 89.78 for synchronization.
+
+- **I expected the attack to cost the most, and it cost nothing measurable.** The gap was 0.7 at round 150, during the first preemption, and stayed near 0.5. One pair of runs cannot split it between the preemptions and noise.
+- **This attack was easy to see at this size.** A worker that poisons half of its shard is held at once, so 24 attackers were convicted by round 1,358, and the last in round 1,369. An attacker that tunes its bias to stay under the hold exists only in the simulator, and is more harmful there.
+- **A fault that I had not planned used up spares.** One machine slowed down until its workers took 10 to 25 of their 100 steps; its processor showed stolen time. The rule replaced eight of them for few steps, and one on another machine. So eight convicted shards had no spare, which `wait` reported. Spares must be sized for slow hosts and attackers together.
+- **A power loss costs far more than its 15 s.** Thirteen workers that import PyTorch on four cores were absent for about a minute or more. Seven of the 90 restarts were suspended for a missing state (WRONG-621). None was retired, and all seven ended with full weight.
+- **The slow aggregator missed its target of five rounds.** Rounds 465 to 473 took 2.7, 3.5, 3.8, 6.0, 3.6, 6.7, 5.3, 1.9 and 2.7 s against 1.6, and five of them lacked 10 to 62 updates. I did not find why it took nine. The uploads are small here, so the healthy aggregator measured only 44 Mbit/s against 10.6.
+- Round 622 had 177 contributors, with no injected fault but the lost machine. I did not find its cause. The first seven rounds also lacked workers, which were still starting.
+- The largest error of an honest drift correction was 0.17 of its tolerance in the leaders' logs, and no round lacked its aggregate's sketch. That confirms the fix of WRONG-501 at 256 workers.
+- The auditors, 3.9% of the fleet, checked 12 to 14 contributions a round, or about 5%. That is more than the 3% that the simulator assumes, because a replay does not wait as a paced worker does.
+
+| Median of a round, s | Collecting | Weighing | Summing and storing | Committing | Sync time; its p99 |
+|---|--:|--:|--:|--:|--:|
+| Fault-free | 1.10 | 0.07 | 0.18 | 0.13 | 0.58; 0.99 |
+| Attack and faults | 1.12 | 0.07 | 0.19 | 0.19 | 0.67; 1.65 |
+
+The mean update had 88 and 86 steps, and 133 and 647 updates were refused as late. The fewest contributors were 193 and 168, with Q = 142. No fault took the quorum or the storage majority away, so these runs did not make training pause; the fault suite does.

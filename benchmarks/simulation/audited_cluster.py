@@ -12,7 +12,7 @@ from benchmarks.simulation.auditors import AuditOptions, AuditorPool, StoredRoun
 from benchmarks.simulation.cluster import Attack, Simulation
 from benchmarks.simulation.network import Optimizer
 from benchmarks.simulation.problem import Scenario, get_learning_rate
-from pullpush.algorithm.audit.corrections import fold_sketches
+from pullpush.algorithm.audit.corrections import apply_aggregate_sketch, fold_sketches
 from pullpush.algorithm.audit.inputs import AuditInputs
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.spares import list_replacements, replace_worker
@@ -160,6 +160,11 @@ class AuditedSimulation(Simulation):
         for worker in workers:
             self.states[worker].correction *= audited_round.correction_factor
         return audited_round.result
+
+    def _apply_outer_step(self, update: Floats) -> None:
+        tensor_sketches = self.sketcher.measure(update.view(np.uint8), 32)[2]
+        self.audit_state = apply_aggregate_sketch(self.audit_state, tensor_sketches)
+        super()._apply_outer_step(update)
 
     def run_round(self) -> None:
         super().run_round()

@@ -68,10 +68,8 @@ LADDERS = {key: _list_ladder_runs(*key, *value) for key, value in _LADDERS.items
 SUITES = {
     "custom": {"pullpush": _README_LOOP},
     "short": _compare("mixture", {}, _create_baseline(0.2, 1e-4), _SHORT_REGIME)
-    | _compare("long-tail", {"task": "long-tail"}, _create_baseline(0.3, 1e-4), _SHORT_REGIME | _EIGHT_BITS)
-    | _compare(
-        "cnn", {"task": "cnn"}, _create_baseline(0.6, 5e-5), _SHORT_REGIME | _EIGHT_BITS | _set_rates(0.03, 1e-4)
-    ),
+    | _compare("long-tail", {"task": "long-tail"}, _create_baseline(0.3, 1e-4), _SHORT_REGIME)
+    | _compare("cnn", {"task": "cnn"}, _create_baseline(0.6, 5e-5), _SHORT_REGIME | _set_rates(0.03, 1e-4)),
     "night": _compare("mixture", _NIGHT_REGIME, _create_baseline(0.05, 1e-4), {})
     | _compare("long-tail", _NIGHT_REGIME | {"task": "long-tail"}, _create_baseline(0.07, 1e-4), {})
     | _compare("cnn", _NIGHT_REGIME | {"task": "cnn"}, _create_baseline(0.1, 1.5e-4), {}),

@@ -58,6 +58,18 @@ def test_run_from_a_snapshot_equals_the_whole_run(tmp_path, monkeypatch):
     assert (result["loss"], result["removal_delays"]) == (expected["loss"], expected["removal_delays"])
 
 
+def test_all_site_auditors_under_attack_continue_from_the_snapshot_of_per_site_auditors(tmp_path, monkeypatch):
+    fault_free = RUN | {"auditor_fraction": 0.2, "round_count": 30}
+    per_site = fault_free | {"attack": "shift", "strength": 2.0, "start_progress": 0.3}
+    all_sites = per_site | {"are_auditors_per_site": False}
+    expected = run_once(all_sites)
+    monkeypatch.setenv("AUDIT_SNAPSHOT_DIRECTORY", str(tmp_path))
+    run_once(fault_free)
+    result = run_once(all_sites)
+    assert len(result["curve"]) == 7
+    assert result["loss"] == expected["loss"] != run_once(per_site)["loss"]
+
+
 def test_table_pairs_each_run_with_its_reference():
     rows = {label: SUITES["20-workers"][label] | {"round_count": 10} for label in ("no attack", "one strike, from 70%")}
     runs = [get_reference(rows["no attack"]), *rows.values()]
@@ -98,19 +110,19 @@ def test_honest_workers_with_sorted_shards_keep_their_weight():
     assert measure_score("honest_trust", round_count=150, **SORTED_SHARDS) > 0.99
 
 
-@mark_known_issue("a short run does not make up for the rounds in which a dominant shard is absent")
+@mark_known_issue("ACCURACY-623: a short run does not make up for the rounds in which a dominant shard is absent")
 def test_dominant_shard_that_reverses_its_updates_costs_at_most_two_points():
     attacked = measure_score(attack="flip-update", is_uncorrected=True, **LARGEST_SHARDS)
     assert attacked > measure_score(**DOMINANT_SHARD) - 2
 
 
-@mark_known_issue("in a small fleet, the rounds before the verdicts suffice to plant a backdoor")
+@mark_known_issue("ACCURACY-622: in a small fleet, the rounds before the verdicts suffice to plant a backdoor")
 def test_late_backdoor_with_withheld_states_gains_at_most_five_points():
     options = {"attack": "under-allowance", "strength": 1.25, "direction": "backdoor", "withholds_state": True}
     assert measure_score("backdoor_success", start_progress=0.7, **options) < measure_score("backdoor_success") + 5
 
 
-@mark_known_issue("the few holders of a new class are held until the auditors return to them")
+@mark_known_issue("ACCURACY-624: the few holders of a new class are held until the auditors return to them")
 def test_warm_start_learns_a_class_of_few_workers_within_five_points_of_the_mean(monkeypatch):
     monkeypatch.setattr(audits, "pretrain_model", functools.cache(audits.pretrain_model))
     options = SUITES["honest"]["warm start"] | {"worker_count": 40, "exclusive_holder_count": 3, "local_steps": 300}

@@ -28,6 +28,9 @@ def give_up_rounds(cluster, generator):
     cluster.start(*others, *(name for name in restarted if name not in hosts[absent]))
     time.sleep(generator.uniform(1, 4))
 
+    if retainers := cluster.get_names("retainer"):  # The archive can hold rounds that `resume` gives up.
+        cluster.kill(*retainers)
+        cluster.config.resolve_path(f"retained-{time.time_ns()}").mkdir()
     cluster.poll()
     first_index = len(cluster.events)
     requested_at = time.time()
@@ -36,7 +39,7 @@ def give_up_rounds(cluster, generator):
     _restart_forked_processes(cluster, resumed_round, first_index)
     rejoined_at = time.time()
 
-    cluster.start(*hosts[absent])
+    cluster.start(*hosts[absent], *retainers)
     cluster.wait_for_divergence(absent)
     cluster.wait_for_rounds(2)
     diverged_disk = cluster.config.resolve_path("diverged", f"{absent}.{resumed_round}.{time.time_ns()}")

@@ -21,6 +21,8 @@ class Membership(Struct, frozen=True, kw_only=True):
     """By index, the host that may use it."""
     handovers: tuple[tuple[int, str, str], ...] = ()
     """The index, the former host and the new host of each change of `hosts`."""
+    dismissals: tuple[tuple[int, str, bool], ...] = ()
+    """The index and the host of each unpardoned dismissal by the audited rule, and whether it is a conviction."""
     pending_indices: tuple[int, ...] = ()
     settings: dict[str, str]
     """All that only an operator may change, as single values such as `server replica-0` or `drain of worker 3`."""
@@ -72,6 +74,11 @@ def parse_membership(fields):
         replicas=tuple(sorted(fields["replicas"])),
         hosts=tuple(hosts.values()),
         handovers=handovers,
+        dismissals=tuple(
+            (entry["worker"], entry["host"], entry["reason"] == "convicted")
+            for entry in roster.get("dismissals", ())
+            if not entry.get("is_pardoned")
+        ),
         pending_indices=tuple(roster.get("pending_indices", ())),
         settings=settings,
         digest=blake3.blake3(json.dumps(fields, sort_keys=True).encode()).hexdigest()[:16],

@@ -190,7 +190,7 @@ def _check_remaining_workers(evidence, event):
 
 
 def check_handovers(evidence):
-    """An index never shifts. It changes its host only by an operator's edit, or to a spare once its host is absent."""
+    """An index never shifts. Only an operator's edit moves it, or a spare replaces its absent or dismissed host."""
     for older, newer in itertools.pairwise(evidence.versions):
         old, new = older.membership, newer.membership
         if new.worker_count < old.worker_count:
@@ -239,6 +239,9 @@ def _find_takeover_problem(evidence, older, newer, index, former_host, host):
         event.host == former_host for event in evidence.events[Revoked]
     ):
         return None
+    for worker, dismissed_host, is_conviction in old.dismissals + new.dismissals:
+        if dismissed_host == former_host and (is_conviction or worker == index):
+            return None
     # A worker that contributed to a round was present when that round's parent was announced.
     present_times = [
         evidence.first_observed[stored.round - 1].time

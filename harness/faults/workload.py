@@ -144,9 +144,11 @@ def run_archiver(config):
 
 
 def run_retainer(config):
-    """Follows the run into `retained` in the operator's directory, and has the replicas delete all that they may."""
+    """Follows the run into the operator's newest `retained*`, and has the replicas delete all that they may."""
+    operator_directory = config.resolve_path("operator").resolve()
+    archive_directory = max(operator_directory.glob("retained-*"), default=operator_directory / "retained")
     with Client(config.path, timeout_seconds=5) as client:
-        client.archive(config.resolve_path("operator", "retained").resolve(), follow=True, keep_rounds=1)
+        client.archive(archive_directory, follow=True, keep_rounds=1)
 
 
 def run_reader(config, history_directory, name, interval_seconds):

@@ -2,7 +2,7 @@
 
 The project's simulations showed it, and the tester of accuracy repeated it on real processes. A reversed update has an honest norm, and its bias was only scaled down to the limit.
 
-`algorithm/rules/opposition.py` keeps a decayed sum of each update's cosine with the others, and removes the trust of at most f workers whose sum is clearly negative.
+`algorithm/rules/sign_flip_filter.py` keeps a decayed sum of each update's cosine with the others, and removes the trust of at most f workers whose sum is clearly negative.
 It holds its verdicts once the signal fades with the learning rate. Single simulated runs of `flip-update`, seed 0:
 
 | Task | f832a16 | Fixed | The attackers are absent |

@@ -41,7 +41,7 @@ The filter saw only sums over 7 and 250 rounds. It now also tests each round's d
 
 Squaring the penalty and removing the support gained 0.6 points, and cost f + 1 honest holders 19 points of their worst class.
 
-Attackers that drive an oscillation mostly undo the previous aggregate, so `opposition.py` now limits the mean cosine with it. On seed 3 at a constant rate, `oscillate` 1.0 leaves 78.2 and not 76.3 on `mixture`,
+Attackers that drive an oscillation mostly undo the previous aggregate, so `sign_flip_filter.py` now limits the mean cosine with it. On seed 3 at a constant rate, `oscillate` 1.0 leaves 78.2 and not 76.3 on `mixture`,
 and 72.6 and not 71.7 on `cnn`. Absence leaves 78.6 and 73.1. `test_updates_that_undo_the_previous_aggregate_lose_their_trust` shows it.
 
 **Still open.** Two of 20 workers that alternate a fixed direction keep most of their weight. The fall of 30 points in the middle of a run was not measured again.

@@ -155,3 +155,29 @@ That confirms the cause: it is the conditioning of the first layer along the inp
 
 No projection became the default. It stops all learning along the mean, which these tasks do not need, but a task whose label depends on brightness does. Applying it only to some inputs would need one more threshold, and subtracting the mean in the script is better than each variant.
 The form that loses no direction is `gradient -= outer(bias_gradient, fleet_mean)`. It needs the fleet's mean of the first layer's inputs as committed state, and was not tried.
+
+## Centering the gradient (still open)
+
+That form was then tried in the benchmark's loop, with the fleet's true mean, and with the batch's mean in its place. The table has the four seeds above and the first seven other AdamW seeds, each measured once on one machine.
+
+| Seed | Shards | Inputs' mean | The default | The fleet's mean | The batch's mean |
+|--:|---|--:|--:|--:|--:|
+| 3 | IID | 19.5 | 76.8 (74.1) | 76.8 (74.2) | 76.8 (74.0) |
+| 8 | IID | 43.7 | 76.2 (54.3) | 76.3 (57.7) | 76.2 (55.3) |
+| 0 | Shifted | 2.1 | 78.3 (37.9) | 78.1 (38.7) | 74.4 (48.3) |
+| 2 | Dirichlet | 2.9 | 77.9 (74.3) | 78.1 (75.8) | 77.1 (75.9) |
+| 7 | Dirichlet | 4.8 | 73.9 (57.9) | 73.3 (66.4) | 73.2 (66.1) |
+| 5 | Dirichlet | 6.1 | 66.6 (21.2) | 78.5 (71.4) | 77.8 (70.9) |
+| 10 | Two classes | 3.6 | 68.6 (29.5) | 82.2 (66.4) | 69.4 (64.9) |
+| 39 | Two classes | 6.6 | 53.3 (13.1) | 71.3 (56.2) | 60.7 (56.2) |
+| 4 | One class | 2.7 | 26.3 (23.4) | 43.0 (24.7) | 35.8 (24.8) |
+| 33 | One class | 5.4 | 33.5 (25.7) | 73.4 (25.4) | 55.9 (26.2) |
+| 22 | One class | 25.8 | 54.7 (49.8) | 87.9 (48.4) | 65.2 (47.9) |
+
+**The batch's mean** needs no new state: the first layer detaches its batch's mean if the fleet has voted the inputs uncentered and the optimizer is adaptive. That took seven lines, and the table made it look like a clear gain.
+But it removes a worker's class from that layer's gradient. The two tests with one class per worker, which the default learns well, fell from 95 to 36% and from 97 to 53%. It is rejected.
+
+**The fleet's mean** never lost more than 0.6 points, gains up to 40, and ends both failing seeds above plain BatchNorm. It is the fix to build. It needs three things that the product lacks: the layer that reads the inputs, which a BatchNorm layer does not know;
+a committed vector of that layer's input size, which no channel has and a header cannot hold; and a rule for convolutions with padding. It was not tried on convolutions, under SGD, with restarts or with a measured mean, so it is not in the product.
+
+**A refusal** would have to cover every uncentered run with an adaptive optimizer and skewed labels, and most of those end above plain BatchNorm.

@@ -37,9 +37,11 @@ __all__ = [
 ]
 
 atexit.register(record_exit)
-if "PULLPUSH_WORKER_INDEX" in os.environ:  # Now, because a script starts its process group before its Worker.
+# Runs on import, because a script starts its process group before it constructs its Worker.
+if "PULLPUSH_WORKER_INDEX" in os.environ:
     importlib.import_module("pullpush.worker.process_group").isolate_process_group()
-if CPU_VARIABLE in os.environ:  # Now, because a script moves its model before it constructs its Worker.
+# Runs on import, because a script moves its model to CUDA before it constructs its Worker.
+if CPU_VARIABLE in os.environ:
     importlib.import_module("pullpush.worker.torch.cpu_stand_in").redirect_cuda()
 
 # Imported on first use, so that servers and the client never load torch.

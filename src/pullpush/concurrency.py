@@ -74,7 +74,7 @@ def start_task(coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]
 
 
 async def gather_all(coroutines: Iterable[Coroutine[Any, Any, _Result]]) -> list[_Result]:
-    """Returns all results. The first exception is raised as it is, and cancels the others."""
+    """Returns all results. The first exception is raised unwrapped, and cancels the other coroutines."""
     tasks = [start_task(coroutine) for coroutine in coroutines]
     try:
         return await wait_for_future(asyncio.gather(*tasks))
@@ -85,7 +85,8 @@ async def gather_all(coroutines: Iterable[Coroutine[Any, Any, _Result]]) -> list
 
 async def wait_for_future(gathered: asyncio.Future[_Result]) -> _Result:
     """Awaits the result of `asyncio.gather`, which by itself can replace a cancellation with a child's exception."""
-    gathered.add_done_callback(asyncio.Future.exception)  # A cancelled caller never retrieves it.
+    # Marks the exception as retrieved, which a cancelled caller never does.
+    gathered.add_done_callback(asyncio.Future.exception)
     try:
         return await asyncio.shield(gathered)
     finally:
@@ -93,7 +94,7 @@ async def wait_for_future(gathered: asyncio.Future[_Result]) -> _Result:
 
 
 async def race(*coroutines: Coroutine[Any, Any, _Result]) -> _Result:
-    """Returns or raises what the first coroutine to finish does, after the others have been cancelled."""
+    """Returns the result, or raises the exception, of the first coroutine to finish, after cancelling the others."""
     tasks = [start_task(coroutine) for coroutine in coroutines]
     try:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -105,7 +106,7 @@ async def race(*coroutines: Coroutine[Any, Any, _Result]) -> _Result:
 
 
 async def try_each(options: Iterable[_Option], attempt: Callable[[_Option], Awaitable[_Result]]) -> _Result:
-    """Returns the first attempt that succeeds. Raises UnavailableError with every cause if none does."""
+    """Returns the result of `attempt` for the first option that succeeds. Raises UnavailableError if none does."""
     causes = []
     for option in options:
         try:
@@ -171,7 +172,7 @@ def create_event_loop() -> asyncio.AbstractEventLoop:
 
 
 class _LateExecutor(concurrent.futures.ThreadPoolExecutor):
-    """Also serves threads that outlive the main thread, after whose end the standard executor refuses all work."""
+    """An executor that keeps working after the main thread has exited, when the standard executor refuses all work."""
 
     def submit(
         self, function: Callable[..., _Result], /, *arguments: Any, **keywords: Any

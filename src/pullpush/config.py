@@ -25,7 +25,7 @@ from pullpush.paths import find_url_problem, parse_path
 CLUSTER_FILE_NAME = "cluster.toml"
 MAX_WORKER_COUNT = 4096
 LOOPBACK_HOST = "127.0.0.1"
-"""As a `[[workers]]` host it names no machine, so each of its workers is a host of its own."""
+"""As the `host` of a `[[workers]]` entry, this address makes each worker a separate host named `worker-INDEX`."""
 
 Role = Literal["coordinator", "aggregator", "replica", "etcd"]
 GateMode = Literal["auto", "required", "off"]
@@ -35,7 +35,7 @@ Count = Annotated[int, Meta(ge=1)]
 
 _HOST_NAME_PATTERN = re.compile(r"(?=.{1,254}\Z)\w[\w-]{0,62}(\.[\w-]{1,63})*\.?", re.ASCII)
 _IP_ADDRESS_PATTERN = re.compile(r"[\d.]+|[\da-f]*:[\da-f:.]*", re.ASCII | re.IGNORECASE)
-_WORKER_HOST_PATTERN = re.compile(r"[\w:][\w.:-]{0,199}", re.ASCII)  # It is part of file names.
+_WORKER_HOST_PATTERN = re.compile(r"[\w:][\w.:-]{0,199}", re.ASCII)  # A worker's host is used in file names.
 _FIRST_RELEASE_KEY = "freeze_batch_norm_at"
 _COPIED_KEYS = {"rule", "byzantine_fraction", "pull", "push", "upload_bits", "download_bits", "batch_norm"}
 _FORMAT_KEY = "format_version"
@@ -103,13 +103,14 @@ class ServerSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, 
     listen_host: str | None = None
     listen_port: Port | None = None
     revision: Annotated[int, Meta(ge=0)] = 0
-    """`pullpush init` raises it in the bundles with each edit of this entry. The highest one counts."""
+    """Number of edits of this entry, which `pullpush init` sets in the bundles. The highest revision takes precedence.
+    """
     move_count: Annotated[int, Meta(ge=0)] = 0
-    """Like `revision`, for the edits of `host`, after which the server has another disk."""
+    """Number of edits of `host`. Each such edit gives the server another disk."""
 
     @property
     def address(self) -> tuple[str, int, int | None]:
-        """Where others connect to."""
+        """The `host`, `port` and `peer_port` that other processes connect to."""
         return self.host, self.port, self.peer_port
 
 
@@ -123,7 +124,7 @@ class WorkerGroup(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True,
 
 
 class SpareSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    """A `[[spares]]` entry: a host that may take over `count` worker indices of `site`, or of any site without one."""
+    """A `[[spares]]` entry: a host that may take over `count` worker indices of `site` (of any site if None)."""
 
     host: str
     site: Name | None = None
@@ -131,9 +132,9 @@ class SpareSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, o
 
 
 class AuditorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    """An `[[auditors]]` entry: a trusted host that can read the shards of `site`, or all shards without one.
+    """An `[[auditors]]` entry: a trusted host that can read the shards of `site` (all shards if None).
 
-    It replays `count` rounds at a time. Workers connect to `host` and `port` in order to send it their states.
+    The auditor replays `count` rounds at a time. Workers send their carried states to `host` and `port`.
     """
 
     name: Name
@@ -150,7 +151,7 @@ class RevokedHost(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The document as written."""
+    """The parsed cluster file, before `Config` validates it and resolves its defaults."""
 
     run: RunSettings
     algorithm: AlgorithmSettings = AlgorithmSettings()
@@ -232,12 +233,12 @@ class Config:
 
     @cached_property
     def quorum(self) -> int:
-        """Q."""
+        """Q, the number of contributions that a round needs."""
         return self.run.quorum or compute_default_quorum(self.worker_sites, self.algorithm)
 
     @property
     def min_local_steps(self) -> int:
-        """The fewest steps that make a contribution; by default a tenth of `local_steps`."""
+        """The fewest local steps that a contribution may have; by default a tenth of `local_steps`."""
         return self.run.min_local_steps or math.ceil(self.run.local_steps / 10)
 
     @property
@@ -259,7 +260,7 @@ class Config:
         return len(self.get_servers(role)) // 2 + 1 if role in ("replica", "etcd") else 1
 
     def resolve_path(self, *parts: str) -> Path:
-        """Returns a path of the cluster file as an absolute one."""
+        """Returns the absolute form of a path that is relative to the cluster file's directory."""
         return self.path.parent.joinpath(*parts)
 
     @property
@@ -348,7 +349,7 @@ class Config:
         return None
 
     def _find_auditor_problem(self) -> str | None:
-        """`init` compares the auditors with the sites and servers, which a committed membership can replace here."""
+        """Checks only hosts and names. `init` checks the sites and servers, which a committed membership can change."""
         names = set()
         for index, auditor in enumerate(self.document.auditors):
             if auditor.host in ("0.0.0.0", "::") or not _is_valid_host(auditor.host):
@@ -365,7 +366,7 @@ def get_worker_name(index: int) -> str:
 
 
 def compute_default_quorum(worker_sites: Iterable[str], algorithm: AlgorithmSettings) -> int:
-    """Returns a Q that these workers still reach with their largest site lost and 2f more of them filtered."""
+    """Returns a Q that is still reached after the largest site is lost and 2f more workers are filtered."""
     site_sizes = Counter(worker_sites).values()
     worker_count = sum(site_sizes)
     lost_site_size = max(site_sizes) if len(site_sizes) > 2 else 0
@@ -385,7 +386,7 @@ def _is_valid_host(host: str) -> bool:
 
 
 def is_first_release_file(path: Path) -> bool:
-    """Returns whether the first revision of release 0.1.0 wrote a valid cluster file."""
+    """Returns whether the valid cluster file at `path` was written by the first revision of release 0.1.0."""
     return _FIRST_RELEASE_KEY in tomllib.loads(path.read_text(encoding="utf-8-sig")).get("algorithm", {})
 
 
@@ -396,9 +397,10 @@ def _upgrade_keys(document: dict[str, Any]) -> dict[str, Any]:
         raise msgspec.ValidationError(f"{_FORMAT_KEY} = {version!r}, but this release reads only {_FORMAT_VERSION}")
     if not isinstance(algorithm := document.get("algorithm"), dict):
         return document
-    # Release 0.1.0 wrote its defaults out. A stored run keeps them through its manifest; a new one must not get them.
+    # Release 0.1.0 wrote its defaults into the file. A stored run keeps those values through its manifest; a new run
+    # must get the current defaults.
     pinned = [defaults for defaults in _FIRST_RELEASE_DEFAULTS if defaults.items() <= algorithm.items()]
-    # Its second revision copied them with `--template`, into a file that has every key and no "auto".
+    # `--template` of 0.1.0's second revision copied those defaults into a file that has every key and no "auto".
     is_copy = not has_format and len(pinned) > 1 and AUTO not in algorithm.values() and algorithm.keys() >= _COPIED_KEYS
     if _FIRST_RELEASE_KEY in algorithm or is_copy:
         algorithm.update((name, AUTO) for defaults in pinned for name in defaults)

@@ -2,7 +2,7 @@
 
 
 class PullPushError(Exception):
-    """Base class."""
+    """The base class of all pullpush exceptions."""
 
 
 class ConfigError(PullPushError):
@@ -39,7 +39,7 @@ class RefusedError(PullPushError):
 
 
 class CrashLoopError(PullPushError):
-    """So many processes keep exiting that the run cannot make progress."""
+    """Processes exit so often that the run cannot make progress."""
 
 
 class EarlyExitError(CrashLoopError):
@@ -47,7 +47,7 @@ class EarlyExitError(CrashLoopError):
 
 
 class PostProcessingError(PullPushError):
-    """The run has finished, but a training script failed after that."""
+    """The run has finished, but a training script failed afterwards."""
 
 
 class OverdueError(PullPushError):

@@ -14,7 +14,7 @@ from pullpush.errors import (
 
 _EXIT_CODES: dict[type[Exception], int] = {
     ConfigError: 2,
-    IntegrityError: 5,  # Before UnavailableError, since NoIntactCopyError is both.
+    IntegrityError: 5,  # Must precede UnavailableError, since NoIntactCopyError inherits from both.
     UnavailableError: 3,
     RunFailedError: 4,
     CrashLoopError: 6,
@@ -26,5 +26,5 @@ _EXIT_CODES: dict[type[Exception], int] = {
 
 
 def get_exit_code(error: Exception) -> int:
-    """Returns the documented code for an error, and 1 for any other."""
+    """Returns the documented exit code of `error`, or 1 if its type has none."""
     return next((code for kind, code in _EXIT_CODES.items() if isinstance(error, kind)), 1)

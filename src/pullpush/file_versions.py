@@ -13,14 +13,14 @@ from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import compute_hash, read_checked, write_checked
 
 VERSIONS_FILE_NAME = "versions"
-"""In the credentials of the operator and of each server host."""
+"""The file of all versions, in the credentials directory of the operator and of each server host."""
 EARLIER_MOVE_FILE_NAMES = "former-hosts.json", "former-revisions.json"
-"""Releases up to 0.2.3 wrote these into the credentials once an edit had moved most replicas."""
+"""Releases up to 0.2.3 wrote these files into the credentials directory after an edit had moved most replicas."""
 _LOCAL_SETTINGS = ("data_directory", "credentials_directory", "initial_model", "revision")
 
 
 class FileVersion(msgspec.Struct, frozen=True):
-    """One content of the cluster file. Its servers have their `revision` and `move_count`."""
+    """One version of the cluster file. The servers of `document` have their `revision` and `move_count` set."""
 
     id: str
     """`<index among the versions>-<checksum>`."""
@@ -28,22 +28,22 @@ class FileVersion(msgspec.Struct, frozen=True):
 
 
 def get_checksum(file_id: str) -> str:
-    """Returns the part of a `FileVersion.id` that two operators with the same file share."""
+    """Returns the checksum part of a `FileVersion.id`, which is equal for operators whose files are equal."""
     return file_id.partition("-")[2]
 
 
 def remove_counters(spec: ServerSpec) -> ServerSpec:
-    """Returns an entry as the operator writes it."""
+    """Returns `spec` as the operator writes it, without `revision` and `move_count`."""
     return replace(spec, revision=0, move_count=0)
 
 
 def remove_listen_address(spec: ServerSpec) -> ServerSpec:
-    """Returns an entry without the keys that only its own host reads, from its own file."""
+    """Returns `spec` without `listen_host` and `listen_port`, which each host reads from its own cluster file."""
     return replace(spec, listen_host=None, listen_port=None)
 
 
 def add_counters(config: Config) -> tuple[ServerSpec, ...]:
-    """Returns the servers of the operator's file for the bundles, with the counters of its newest version."""
+    """Returns the servers of `config` for the bundles, with the `revision` and `move_count` of the newest version."""
     newest = {spec.name: spec for version in read_file_versions(config) for spec in version.document.servers}
     return tuple(
         replace(spec, revision=newest.get(name, spec).revision, move_count=newest.get(name, spec).move_count)
@@ -52,7 +52,7 @@ def add_counters(config: Config) -> tuple[ServerSpec, ...]:
 
 
 def _normalize_document(document: ClusterFile) -> ClusterFile:
-    """Returns `document` without what differs between the operator's file and a bundle's."""
+    """Returns `document` with defaults in the fields that differ between the operator's file and a bundle's."""
     defaults = RunSettings(rounds=1)
     run = replace(document.run, **{name: getattr(defaults, name) for name in _LOCAL_SETTINGS})
     servers = tuple(remove_counters(remove_listen_address(spec)) for spec in document.servers)
@@ -67,7 +67,7 @@ def is_newest_version(versions: Sequence[FileVersion], document: ClusterFile) ->
 def append_version(
     versions: Sequence[FileVersion], document: ClusterFile, known_servers: Mapping[str, ServerSpec]
 ) -> list[FileVersion]:
-    """Returns `versions`, followed by `document` if that is an edit. `known_servers` are the run's, by name."""
+    """Returns `versions`, extended by `document` if it has an edit. `known_servers` are the run's current servers."""
     if is_newest_version(versions, document):
         return list(versions)
     previous = {spec.name: spec for version in versions for spec in version.document.servers}
@@ -82,11 +82,14 @@ def append_version(
 
 
 def _assign_counters(spec: ServerSpec, previous: ServerSpec | None, known: ServerSpec | None) -> ServerSpec:
-    """An entry that the operator has not edited keeps its revision, so it cannot undo another operator's move."""
+    """Returns `spec` with `revision` and `move_count`, which only an edit raises.
+
+    An unedited entry keeps its revision, so that it cannot undo another operator's move of the server.
+    """
     entries = [remove_listen_address(entry) for entry in (previous, known) if entry]
     if unchanged := [entry for entry in entries if remove_counters(entry) == spec]:
         return unchanged[0]
-    if not entries:  # Like a moved replica, an added one cannot know whether the run has started.
+    if not entries:  # An added replica, like a moved one, cannot know whether the run has started.
         return replace(spec, revision=1, move_count=1)
     newest = max(entries, key=lambda entry: entry.revision)
     return replace(spec, revision=newest.revision + 1, move_count=newest.move_count + (spec.host != newest.host))
@@ -102,13 +105,13 @@ def read_file_versions(config: Config, file_name: str = VERSIONS_FILE_NAME) -> l
 
 
 def write_file_versions(config: Config, versions: Sequence[FileVersion], file_name: str = VERSIONS_FILE_NAME) -> None:
-    """Replaces the versions durably."""
+    """Replaces the file of versions durably."""
     write_checked(config.credentials_directory / file_name, [msgspec.json.encode(versions)])
 
 
 @contextlib.contextmanager
 def lock_file_versions(config: Config, *, should_wait: bool = True) -> Iterator[None]:
-    """Excludes other writers of the versions. Without `should_wait`, raises BlockingIOError if there is one."""
+    """Locks the file of versions. Without `should_wait`, raises BlockingIOError if another process holds the lock."""
     descriptor = os.open(config.credentials_directory, os.O_RDONLY)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if should_wait else fcntl.LOCK_NB))

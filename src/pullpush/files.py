@@ -28,9 +28,9 @@ def compute_hash(payload: Bytes | bytes) -> str:
 def pin_path(path: Path) -> Iterator[None]:
     """Makes every write of this process fail once `path` no longer names its current inode.
 
-    Files are written by path, so without this a process would write into the next run that takes its directory's name.
+    Files are written by path, so a process could otherwise write into a new run that reuses its directory's name.
     """
-    descriptor = os.open(path, os.O_RDONLY)  # While it is open, no other file gets the inode's number.
+    descriptor = os.open(path, os.O_RDONLY)  # An open descriptor prevents the reuse of the inode number.
     _pinned_paths[path] = os.fstat(descriptor)
     try:
         yield
@@ -75,20 +75,21 @@ def write_atomically(path: Path, pieces: Sequence[Bytes | bytes], mode: int = 0o
             if fsync:
                 file.flush()
                 os.fsync(file.fileno())
-        check_pinned_paths()  # A directory that takes the name after this check has no `temporary` to rename.
+        # If the directory is replaced after this check, the rename fails: `temporary` is in the old directory.
+        check_pinned_paths()
         temporary.replace(path)
     finally:
         temporary.unlink(missing_ok=True)
 
 
 def write_durably(path: Path, pieces: Sequence[Bytes | bytes], mode: int = 0o666) -> None:
-    """Like `write_atomically`. After a power loss `path` has the old content or, once this has returned, the new."""
+    """Like `write_atomically`, with fsync: once the call has returned, the new content survives a power loss."""
     write_atomically(path, pieces, mode, fsync=True)
     sync_directory(path.parent)
 
 
 def write_in_place(path: Path, pieces: Iterable[Bytes | bytes]) -> None:
-    """Overwrites `path` without fsync. Unlike a rename, this costs no disk write for each version."""
+    """Overwrites `path` without fsync. Unlike a rename, an overwrite does not force a disk write for each version."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
         file.writelines(np.frombuffer(piece, np.uint8).data for piece in pieces)
         file.truncate()
@@ -128,7 +129,7 @@ def read_lines(path: Path) -> list[bytes] | None:
 def evict_from_page_cache(path: Path) -> None:
     """Makes the next read of a synced file come from the disk, on systems that have `posix_fadvise`."""
     if hasattr(os, "posix_fadvise"):
-        with contextlib.suppress(OSError), path.open("rb") as file:  # The read reports a missing file.
+        with contextlib.suppress(OSError), path.open("rb") as file:  # The caller's read reports a missing file.
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 

@@ -1,4 +1,4 @@
-"""Where a host keeps the files that belong beside its cluster file. journal/read-only-bundle.md."""
+"""Selects the directory for a host's state files, even if its bundle is read-only. journal/read-only-bundle.md."""
 
 import os
 from pathlib import Path
@@ -7,9 +7,9 @@ from pullpush.config import Config
 
 
 def list_host_state_directories(config: Config) -> tuple[Path, Path]:
-    """Returns the cluster file's directory, and the one in the user's state directory that stands in for it."""
+    """Returns the cluster file's directory, and its substitute under XDG_STATE_HOME."""
     state_home = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
-    # The file itself is not resolved, since each update of a Kubernetes Secret moves it.
+    # Only the directory is resolved: each update of a Kubernetes Secret changes the target of the file's link.
     return config.path.parent, Path("/", state_home, "pullpush", *config.path.parent.resolve().parts[1:])
 
 

@@ -7,7 +7,7 @@ import os
 import time
 
 MAX_WORKER_MESSAGE_LENGTH = 4000
-"""A parser's error quotes the input, which a worker chooses."""
+"""Limits log messages about a worker, since a parser's error quotes input that the worker controls."""
 
 
 class JsonFormatter(logging.Formatter):

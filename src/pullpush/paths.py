@@ -1,4 +1,7 @@
-"""Converts what a user gives as a path. A URL is never one; see `parse_location` and journal/urls.md."""
+"""Parses local paths from users and rejects URLs. For locations that may be URLs, see `parse_location`.
+
+See journal/urls.md.
+"""
 
 import os
 import re
@@ -7,8 +10,8 @@ from pathlib import Path
 
 from pullpush.errors import ConfigError
 
-# `Path` turns `s3://bucket` into `s3:/bucket`, and rclone and scp take `remote:bucket`, so no slash is needed. A digit
-# after the colon is left to names with a time of day.
+# A URL needs no slash to match: `Path` turns `s3://bucket` into `s3:/bucket`, and rclone and scp take `remote:bucket`.
+# A digit after the colon does not match, so that a file name may contain a time of day.
 _URL_PATTERN = re.compile(r"\s*[a-z][\w+.@-]*:(?!\d)|.*://", re.IGNORECASE | re.DOTALL)
 
 
@@ -24,7 +27,7 @@ def find_url_problem(text: str) -> str | None:
 
 
 def parse_path(path: str | PathLike[str]) -> Path:
-    """Returns `path` as a Path that this function also accepts. Raises ConfigError if it is a URL."""
+    """Returns `path` as a Path that cannot be mistaken for a URL. Raises ConfigError if `path` is a URL."""
     if problem := find_url_problem(os.fspath(path)):
         raise ConfigError(problem)
     local_path = Path(path)

@@ -11,7 +11,7 @@ from pullpush.config import Config
 from pullpush.files import write_durably
 
 EARLIER_VERSION_PATTERNS = "cluster-file-version-*.toml", "cluster-file.baseline"
-"""Copies of the cluster file that releases up to 0.2.3 kept. They show the hosts of the revoked indices."""
+"""Copies of the cluster file that releases up to 0.2.3 kept. They map revoked worker indices to their hosts."""
 _SUFFIX = ".revoked"
 
 
@@ -22,13 +22,16 @@ def _get_path(config: Config, revocation: str | int) -> Path:
 
 
 def read_revocations(config: Config) -> set[str | int]:
-    """Returns what `record_revocations` has recorded beside the certificates."""
+    """Returns the revoked hosts and indices that `record_revocations` has stored in the credentials directory."""
     names = [path.stem.partition("-") for path in config.credentials_directory.glob(f"*{_SUFFIX}")]
     return {name if prefix == "host" else int(name) for prefix, _, name in names if prefix in ("host", "worker")}
 
 
 def record_revocations(config: Config, revocations: Iterable[str | int]) -> None:
-    """Records hosts in the cluster file, for its copies, and beside the certificates, in case the file is replaced."""
+    """Stores `revocations` in the credentials directory, and appends the revoked hosts to the cluster file.
+
+    Copies of the cluster file then inherit the hosts, and replacing the cluster file does not lose them.
+    """
     revocations = set(revocations)
     for revocation in revocations - read_revocations(config):
         write_durably(_get_path(config, revocation), [], 0o600)
@@ -36,7 +39,8 @@ def record_revocations(config: Config, revocations: Iterable[str | int]) -> None
 
 
 def append_revoked_hosts(cluster_file: Path, hosts: Iterable[str]) -> None:
-    """Appends the `[[revoked]]` entries that the file lacks. A file that is missing, read-only or invalid stays so.
+    """Appends the `[[revoked]]` entries that the file lacks. A file that is missing, read-only or invalid is left
+    unchanged.
 
     Appending keeps the file's comments and links, and cannot undo a concurrent edit.
     """
@@ -46,7 +50,7 @@ def append_revoked_hosts(cluster_file: Path, hosts: Iterable[str]) -> None:
         text = cluster_file.read_text(encoding="utf-8-sig")
         missing_hosts = set(hosts) - {entry["host"] for entry in tomllib.loads(text).get("revoked", ())}
         entries = "".join(f"\n\n[[revoked]]\n{tomli_w.dumps({'host': host}).strip()}" for host in sorted(missing_hosts))
-        tomllib.loads(text + entries)  # An inline array cannot be extended.
+        tomllib.loads(text + entries)  # Raises if `revoked` is an inline array, which tables cannot extend.
     except (ValueError, KeyError, TypeError):
         return
     if entries:

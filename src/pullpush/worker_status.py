@@ -19,21 +19,27 @@ from pullpush.errors import ConfigError, EmptyShardError
 CPU_VARIABLE = "PULLPUSH_CAPTURE_ON_CPU"
 STATUS_FILE_VARIABLE = "PULLPUSH_STATUS_FILE"
 TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
-"""Marks the descendants of one start, which an orphan keeps after it has left the process tree and the group."""
+"""Identifies the processes of one start of a training command, including orphans that have left its process group."""
 HEARTBEAT_SECONDS = 0.5
 STATUS_FILE_SIZE = 16384
 _MAX_MESSAGE_LENGTH = 2500
-"""JSON needs up to six bytes for a character."""
+"""Keeps the status within STATUS_FILE_SIZE, since JSON needs up to six bytes for a character."""
 
 Phase = Literal["starting", "waiting", "training", "idle", "closed"]
-"""Before the Worker; in a call that needs the servers; in the training loop; outside of it; after `close`."""
+"""The state of a training script:
+- starting: the Worker is not constructed yet.
+- waiting: in a call that needs the servers.
+- training: in the training loop.
+- idle: outside the training loop.
+- closed: after `close`.
+"""
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The state of one start of a training command."""
 
     token: str = ""
-    """TOKEN_VARIABLE of that start. The processes of other starts do not write to the file."""
+    """The value of TOKEN_VARIABLE for this start. Processes with another token do not write to the file."""
     pid: int | None = None
     """The process that has constructed the Worker."""
     phase: Phase = "starting"
@@ -48,12 +54,12 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_before_loop(self) -> bool:
-        """Whether the script is in its own code, and has yet to train."""
+        """Whether the script is running its own setup code, before its first step."""
         return self.phase == "starting" or (self.phase == "idle" and not self.has_stepped)
 
     @classmethod
     def read(cls, file: BinaryIO) -> "WorkerStatus":
-        """Raises OSError, or ValueError if a write was in progress."""
+        """Parses `file`. Raises OSError, or ValueError if a write was in progress."""
         return msgspec.json.decode(os.pread(file.fileno(), STATUS_FILE_SIZE, 0), type=cls)
 
     def encode(self) -> bytes:
@@ -68,10 +74,10 @@ _heartbeat_at = 0.0
 
 
 def record_start() -> None:
-    """Records that this process is the worker, so that a restart kills it in any session.
+    """Records this process's pid, so that the launcher can kill it on a restart even if it is in another session.
 
-    Exits if the launcher has ended this start already. The launcher replaces the file before it reads the pid, so
-    either it finds the pid, or the second update finds another token.
+    Exits if the launcher has ended this start already. The launcher replaces the status file before it reads the pid,
+    so either the launcher finds the pid, or the second update below finds another token.
     """
     _update_status(pid=os.getpid(), config_error=None)
     if not _update_status():
@@ -87,7 +93,7 @@ def record_phase(phase: Phase) -> None:
 
 @contextlib.contextmanager
 def record_wait(next_phase: Phase) -> Iterator[None]:
-    """Marks a call that blocks while the servers are down. `next_phase` follows unless it raises."""
+    """Sets the phase to "waiting" during a call that needs the servers; then to `next_phase`, or "idle" on an error."""
     record_phase("waiting")
     phase: Phase = "idle"
     try:
@@ -95,13 +101,13 @@ def record_wait(next_phase: Phase) -> Iterator[None]:
             yield
         phase = next_phase
     finally:
-        if _is_waiting:  # A constructor that fails has closed its worker.
+        if _is_waiting:  # False if a failed constructor has set the phase to "closed".
             record_phase(phase)
 
 
 @contextlib.contextmanager
 def record_loop() -> Iterator[None]:
-    """Marks a training loop. What a script does after leaving one has no timeout."""
+    """Sets the phase to "training" during a training loop. The step timeout does not apply after the loop."""
     _update_status(only_from="idle", phase="training")
     try:
         with record_config_errors():
@@ -129,26 +135,27 @@ def _send_heartbeat() -> None:
 
 
 def record_liveness() -> None:
-    """Sends a heartbeat if the script waits for the servers. The worker's network thread calls it periodically."""
+    """Sends a heartbeat if the script is waiting for the servers. Called periodically by the network thread."""
     if _is_waiting:
         _send_heartbeat()
 
 
 def record_contribution() -> None:
-    """Records that a round includes this process's work.
+    """Records that a committed round includes this process's contribution.
 
-    A later crash is then no crash loop, and its cause is not a ConfigError from before, which the script has handled.
+    A later crash then does not count toward a crash loop. Any earlier ConfigError is cleared, since the script has
+    handled it.
     """
     _update_status(has_stepped=True, has_contributed=True, config_error=None)
 
 
 def record_final_model() -> None:
-    """Records that this process has verified the final round, so that no server need confirm the run's end."""
+    """Records that this process has verified the final round, so the launcher need not ask a server for it."""
     _update_status(has_final_model=True)
 
 
 def record_error(error: BaseException | None) -> None:
-    """Records the ConfigError that is `error` or has led to it, if there is one."""
+    """Records the first ConfigError in the chain of `error` and its causes, if there is one."""
     global _recorded_error
     if cause := _find_config_error(error):
         _recorded_error = cause
@@ -158,7 +165,7 @@ def record_error(error: BaseException | None) -> None:
 
 @contextlib.contextmanager
 def record_config_errors() -> Iterator[None]:
-    """Records a ConfigError on its way to the script, where Hydra or `multiprocessing` would hide it from any hook."""
+    """Records a ConfigError when it is raised, since Hydra and `multiprocessing` hide it from any exit hook."""
     try:
         yield
     except ConfigError as error:
@@ -190,7 +197,7 @@ def _find_config_error(error: BaseException | None) -> ConfigError | None:
 
 @contextlib.contextmanager
 def _open_status_file() -> Iterator[BinaryIO | None]:
-    """Yields None without a launcher or its file, as in a container. A failing disk must not stop the training."""
+    """Yields the status file, or None if there is none, as in a container. I/O errors must not stop the training."""
     with contextlib.suppress(OSError, ValueError), contextlib.ExitStack() as stack:
         file = None
         with contextlib.suppress(KeyError, OSError):
@@ -199,7 +206,7 @@ def _open_status_file() -> Iterator[BinaryIO | None]:
 
 
 def _update_status(only_from: Phase | None = None, **changes: Any) -> bool:
-    """Applies `changes`, by default in any phase. Returns False if the file belongs to another start."""
+    """Applies `changes` if the phase is `only_from` (any, if None). Returns False if the file has another token."""
     with _open_status_file() as file:
         if file:
             status = WorkerStatus.read(file)

@@ -147,7 +147,10 @@ def test_workers_that_resemble_a_failed_one_become_suspects():
     assert {1, 2, 3} <= fleet.state.pins.keys()
 
 
-def test_missing_state_suspends_and_at_the_second_time_retires(fleet):
+@pytest.mark.parametrize("has_quarantine", [False, True])
+def test_missing_state_suspends_and_at_the_second_time_retires(has_quarantine):
+    fleet = AuditFleet(suspect_share=1.0, quarantines_similar_workers=has_quarantine)
+    fleet.run_rounds(10)
     first_id = fleet.assign_audit(0)
     fleet.run_rounds()
     second_id = fleet.assign_audit(0)
@@ -159,8 +162,10 @@ def test_missing_state_suspends_and_at_the_second_time_retires(fleet):
     audit_id = fleet.assign_audit()
     assert fleet.state.running_audits[audit_id].rounds == (12,)
     assert fleet.finish_audit(audit_id) == Verdict.PASSED
-    assert fleet.run_rounds()[0] > 0  # It resembles its own signature, so it is quarantined until the alert ends.
-    assert fleet.run_rounds(fleet.policy.alert_round_count)[0] > 0.9
+    if has_quarantine:  # It resembles its own signature, so it has no effective weight until the alert ends.
+        assert 0 < fleet.run_rounds()[0] < 1e-6
+        fleet.run_rounds(fleet.state.failure_round + fleet.policy.alert_round_count - fleet.state.round_number)
+    assert fleet.run_rounds()[0] > 0.9
     assert get_replacements(fleet) == {}
     assert fleet.audit_worker(0, Outcome.MISSING_STATE) == Verdict.RETIRED
     assert (fleet.state.convicted_workers, get_replacements(fleet)) == ((), {0: "missing_states"})

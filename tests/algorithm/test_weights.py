@@ -325,21 +325,25 @@ def test_tensor_that_more_than_f_workers_train_keeps_its_weight():
 
 
 def compute_trust_with_reversed_updates(seed):
+    """Returns the weight fractions by [round, worker]. The first ten workers reverse their updates."""
     fleet = Fleet()
     fleet.generator = np.random.default_rng(seed)
     biases = np.repeat(fleet.draw_sketches(10), 10, axis=0)[fleet.generator.permutation(100)]
-    progress = fleet.draw_sketches(1)
+    progress, trust = fleet.draw_sketches(1), []
     for progress_factor in [0.15] * 40 + [0] * 100:  # The agreement vanishes with the learning rate.
         sketches = fleet.draw_sketches() + 0.3 * (biases - biases.mean(axis=0)) + progress_factor * progress
         sketches[:10] *= -1
-        trust = fleet.compute_weights(sketches).weight_fractions
+        trust.append(fleet.compute_weights(sketches).weight_fractions)
         progress = fleet.draw_sketches(1)
     return trust
 
 
 def test_reversed_updates_lose_their_trust_although_their_bias_has_an_honest_size():
     trust = np.array([compute_trust_with_reversed_updates(seed) for seed in range(6)])
-    assert trust[:, :10].max() < 0.05 and trust[:, 10:].mean() > 0.95 and trust[:, 10:].mean(axis=1).min() > 0.85
+    assert trust[:, 40:, :10].max() < 0.05
+    honest_trust = trust[:, :, 10:].mean(axis=2)  # [seed, round]; single rounds vary by 0.1.
+    assert honest_trust[:, -50:].mean(axis=1).min() > 0.95
+    assert honest_trust[:, -1].mean() > 0.95 and honest_trust[:, -1].min() > 0.85
 
 
 def get_exclusive_holder_weights(holder_count, edit_biases=lambda biases, progress: None):

@@ -228,7 +228,7 @@ def test_state_cannot_set_an_option_of_the_optimizer(recorded):
     assert report.outcome == "missing_state" and "maximize" in report.detail
 
 
-@pytest.mark.xfail(strict=True, reason="Only the replay of the forging round checks the cursor: docs/known-issues.md")
+@pytest.mark.xfail(strict=True, reason="SECURITY-626: only the replay of the forging round checks the cursor")
 def test_round_from_a_forged_data_cursor_does_not_match(tmp_path):
     def train_with_forged_cursor(index):
         def set_round(order, current, set_round=DataOrder.set_round):

@@ -15,7 +15,7 @@ from pullpush.launcher.deploy.preflight import run_checks
 from pullpush.launcher.etcd.command import get_peer_url
 from pullpush.launcher.topology import create_server_process
 from pullpush.protocol.server_list import ServerList
-from pullpush.server.replica.introductions import INTRODUCTION_SECONDS
+from pullpush.server.replica.peer_discovery import DISCOVERY_SECONDS
 from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
 from tests.cli.commands import wait_until
@@ -99,7 +99,7 @@ def test_old_disks_and_the_replaced_host_follow_the_replacement_that_holds_later
         old_document.save(cluster.config.path)
         cluster.processes["replica-0"].start()
         wait_for_message(cluster, "replica-0", "waiting for replica-1")
-        time.sleep(INTRODUCTION_SECONDS)  # The replacement does not know this host's address.
+        time.sleep(DISCOVERY_SECONDS)  # The replacement does not know this host's address.
         start_all_except(cluster)
         assert read_head(cluster) == head
         wait_for_message(cluster, "replica-0", "has another address for replica-0")

@@ -130,11 +130,22 @@ def test_kubernetes_example_matches_the_schema():
     assert len(kinds) == 5
 
 
-def test_commands_page_names_every_command_and_option():
+def test_commands_page_names_every_command_and_help_explains_every_option():
     text = read_page("commands.md")
     for name, command in typer.main.get_command(app).commands.items():
-        options = [option for parameter in command.params for option in parameter.opts if option.startswith("--")]
-        assert [word for word in (name, *options) if not re.search(rf"`{word}[` ]", text)] == []
+        assert f"`{name}`" in text
+        assert [parameter.name for parameter in command.params if not parameter.help] == []
+
+
+@pytest.mark.parametrize("path", sorted(ROOT.glob("docs/*.md")), ids=lambda path: path.name)
+def test_documented_command_lines_use_only_existing_options(path):
+    commands = typer.main.get_command(app).commands
+    text = path.read_text().replace("\\\n", "")
+    for name, arguments in re.findall(rf"pullpush ({'|'.join(commands)}) ([^`\n]*)", text):
+        options = {
+            option for parameter in commands[name].params for option in parameter.opts + parameter.secondary_opts
+        }
+        assert set(re.findall(r"(?<!\S)--[\w-]+", arguments.partition(" -- ")[0])) <= options | {"--help"}
 
 
 def test_configuration_page_has_a_valid_file_and_names_every_key(tmp_path):

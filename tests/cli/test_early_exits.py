@@ -85,7 +85,7 @@ def test_run_is_unfinished_again_after_a_resume_gives_up_its_final_round(tmp_pat
             with pullpush.Client(config.path, timeout_seconds=180) as client:
                 client.resume(0)
                 client.revoke(0)
-            wait_until(lambda: any("given up the final round" in event for event in events), 60)
+            wait_until(lambda: any("discarded the final round" in event for event in events), 60)
         finally:
             (tmp_path / "stopped").touch()
         with pytest.raises(EarlyExitError, match="before the final model"):

@@ -13,7 +13,7 @@ from pullpush.launcher.local.ports import PortReservations
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import NO_RESUMPTION, Resumption
 from pullpush.protocol.replica_view import ReplicaView
-from pullpush.server.replica.currency import find_missing_proof
+from pullpush.server.replica.readiness_proofs import find_missing_proof
 from pullpush.storage.store import Store
 from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import TENSORS, commit_round

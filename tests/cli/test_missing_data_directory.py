@@ -13,7 +13,7 @@ from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Commit, Record, Resumption
 from pullpush.protocol.replica_view import ReplicaView
-from pullpush.server.replica.currency import find_missing_proof
+from pullpush.server.replica.readiness_proofs import find_missing_proof
 from tests.cli.commands import SCRIPT, reserve_port_range, run_pullpush, start_pullpush, wait_until
 
 

@@ -61,6 +61,15 @@ def test_checkpoint_as_scripts_save_it_gives_its_values(tmp_path, wrap):
         assert report.startswith("Loaded 63 of 63 values")
 
 
+def test_checkpoint_may_hold_a_scalar_of_numpy_1(tmp_path):
+    path = tmp_path / "file.pt"
+    torch.save({"model": {"bias": torch.ones(2)}, "best": np.float64(1)}, path, _use_new_zipfile_serialization=False)
+    content = path.read_bytes()
+    assert b"numpy._core.multiarray" in content
+    path.write_bytes(content.replace(b"numpy._core.multiarray", b"numpy.core.multiarray"))
+    assert load_checkpoint(path).tensors["bias"].tolist() == [1, 1]
+
+
 @pytest.mark.parametrize(("state", "cause"), [(create_model(9), "has 9 rows"), (create_model(9)[:2], "lacks it")])
 def test_output_layer_with_fewer_classes_comes_from_the_script(tmp_path, state, cause):
     tensors, report = fit_content(tmp_path, state.state_dict(), model := create_model(6))

@@ -106,7 +106,7 @@ if os.environ["RANK"] == "1":
     pathlib.Path("completed").touch()
 """
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(leader_probe.OverdueMonitor, "is_leader_gone", answer_after_the_final_model)
+    monkeypatch.setattr(leader_probe.OverdueMonitor, "is_leader_absent", answer_after_the_final_model)
     with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=2) as cluster:
         run_workers(cluster.config, "127.0.0.1", [sys.executable, "-c", script])
     assert (tmp_path / "completed").exists()

@@ -13,8 +13,9 @@ import typer
 from harness.faults import marks, workload
 from harness.faults.checker import Evidence, find_violations
 from harness.faults.disk import DiskSummary, summarize_disk
-from harness.faults.history import Answered, Fault, HistoryReader, Recorder
+from harness.faults.history import Answered, Fault, HistoryReader, Recorder, Requested
 from harness.faults.hostile import HostileWorker
+from harness.faults.membership import list_changes, list_file_settings
 from harness.faults.round_times import format_distributions, get_added_seconds, get_round_intervals
 from pullpush import save_model
 from pullpush.config import Config
@@ -78,6 +79,14 @@ def record_fault(
     """Records a fault that was injected by other means, in Unix times. --outage is `quorum` or `storage`."""
     fault = Fault(kind=kind, target=target, started_at=started_at, time=ended_at, outage=outage)
     Recorder(history_directory, "injector-0").record(fault)
+
+
+@app.command("edit")
+def record_edit(history_directory: Path, old_file: Path, new_file: Path, started_at: float, ended_at: float):
+    """Records that the run confirmed `pullpush init` on an edited cluster file, in Unix times."""
+    old, new = (list_file_settings(msgspec.to_builtins(Config.load(path).document)) for path in (old_file, new_file))
+    request = Requested(changes=list_changes(old, new), outcome="confirmed", requested_at=started_at, time=ended_at)
+    Recorder(history_directory, "injector-0").record(request)
 
 
 @app.command("dump")

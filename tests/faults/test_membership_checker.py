@@ -113,10 +113,11 @@ def hand_over_after(history, changes):
     add_version(history, 2, 35, SPARE | changes, hosts=(*HOSTS[:2], "spare-0"), handovers=handovers)
 
 
-def take_over_contributing_worker(history, time):
+def take_over_contributing_worker(history, time, dismissals=()):
     """Worker 1 last contributed to round 3, whose parent was seen at time 20. `takeover_seconds` is 15."""
     history.request(SPARE, time=32)
-    add_version(history, 1, time, SPARE, hosts=("gpu-0", "spare-0", "gpu-2"), handovers=((1, "gpu-1", "spare-0"),))
+    fields = {"hosts": ("gpu-0", "spare-0", "gpu-2"), "handovers": ((1, "gpu-1", "spare-0"),), "dismissals": dismissals}
+    add_version(history, 1, time, SPARE, **fields)
 
 
 BAD_HISTORIES = {
@@ -183,6 +184,9 @@ BAD_HISTORIES = {
         "which is revoked": lambda history: hand_over_after(history, {"revocation of spare-0": "True"}),
         "though it is drained": lambda history: hand_over_after(history, DRAIN),
         "gpu-1 was present 14.0 s before": lambda history: take_over_contributing_worker(history, 34),
+        "gpu-1 was present 13.0 s before": lambda history: take_over_contributing_worker(
+            history, 33, ((0, "gpu-0", True), (0, "gpu-1", False))
+        ),
         "gives worker 2 to gpu-2, not to new": lambda history: history.change_membership(
             changes={"host of worker 2": "new"}
         ),
@@ -220,6 +224,7 @@ CORRECT_HISTORIES = {
     "replacement": lambda history: hand_over(history, host="new", changes={"host of worker 2": "new"}),
     "takeover of a worker that never contributed": hand_over,
     "takeover after the timeout": lambda history: take_over_contributing_worker(history, 36),
+    "takeover after a conviction": lambda history: take_over_contributing_worker(history, 34, ((1, "gpu-1", True),)),
     "drain with enough live workers": lambda history: drain_live_worker(history, (0, 1, 2)),
 }
 

@@ -297,7 +297,7 @@ def test_resume_that_fails_on_a_full_disk_gives_up_nothing(tmp_path):
         with pytest.raises(UnavailableError, match="cannot write") as failure:
             client.resume(lagging_round)
         assert client.get_replica_statuses()["replica-0"].resumption.generation == 0
-        assert "no round was given up" in str(failure.value)
+        assert "no round was discarded" in str(failure.value)
         cluster.processes["replica-1"].control.is_disk_full = False
         cluster.start_all()
         assert find_violations(cluster.collect_evidence()) == {}
@@ -332,7 +332,7 @@ def test_resume_that_reaches_one_replica_says_so_and_stops_the_others_from_commi
         with monkeypatch.context() as patch:
             patch.setattr(Transport, "call", deliver_to_one_replica)
             drop_requests(patch, [routes.RESUME], ["replica-1", "replica-2"])
-            with pytest.raises(UnavailableError, match="is stored on replica-0, and cannot be taken back"):
+            with pytest.raises(UnavailableError, match="is stored on replica-0, and cannot be undone"):
                 client.resume(head_round)
         cluster.kill("replica-0")
         cluster.start("replica-1", "replica-2", *cluster.get_names("worker"))
@@ -354,7 +354,7 @@ def test_hold_that_is_left_on_a_minority_ends_by_itself(tmp_path, monkeypatch):
         with monkeypatch.context() as patch:
             drop_requests(patch, [routes.HOLD_HEAD], ["replica-1", "replica-2"])
             drop_requests(patch, [routes.RELEASE_HEAD], ["replica-0"])
-            with pytest.raises(UnavailableError, match="no round was given up"):
+            with pytest.raises(UnavailableError, match="no round was discarded"):
                 client.resume(get_last_round(cluster, "replica-0"))
         assert client.get_replica_statuses()["replica-0"].held_generations
         cluster.start_all()

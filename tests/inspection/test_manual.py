@@ -90,7 +90,8 @@ def test_operations_page_on_a_paused_run(tmp_path):
             assert metrics["pullpush_site_sent_bytes_total", "b"] > 0
             names = {key[0] for key in metrics} | {"pullpush_accuracy", "pullpush_remaining_seconds"}
             names |= {"pullpush_training_metric", "pullpush_site_training_metric", "pullpush_held_out_metric"}
-            assert set(re.findall(r"pullpush_\w+", read_page("operations.md"))) == names
+            unaudited_page = re.sub(r"\| Audits \|.*", "", read_page("operations.md"))
+            assert set(re.findall(r"pullpush_\w+", unaudited_page)) == names
             assert set(re.findall(r"pullpush_\w+", (ROOT / "examples" / "alerts.yml").read_text())) <= names
 
             for name in ("coordinator-0", "replica-0", "replica-1"):

@@ -2,9 +2,11 @@
 
 import copy
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
+from torch.nn.utils import parameters_to_vector
 from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 
 from harness.torch_training import PLAIN_AVERAGE, read_state_dict, run_workers, start_cluster
@@ -99,7 +101,7 @@ def create_array_average(source):
     return lambda: interpolate([torch.from_numpy(average)], [source.weight]), lambda: torch.from_numpy(average)
 
 
-OUTSIDE_TORCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-460: it is no copy of a module")
+OUTSIDE_TORCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-460: it is not declared")
 
 
 @pytest.mark.parametrize(
@@ -128,6 +130,55 @@ def test_undeclared_average_of_a_nested_module_follows_the_commits(tmp_path, cre
     with start_cluster(tmp_path, nn.Sequential(nn.Sequential(create_model())), **run) as cluster:
         for weight in run_workers(train_worker, 2):
             torch.testing.assert_close(weight, compute_expected_average(cluster, "0.0.1.weight", 1), atol=1e-4, rtol=0)
+
+
+def test_averages_that_a_declared_function_returns_follow_the_commits(tmp_path):
+    """WRONG-460. Each update replaces the arrays and their containers."""
+
+    def create_scaled_model():
+        model = create_model()
+        model[1].scale = nn.Parameter(torch.ones(()))
+        model[1].register_forward_hook(lambda layer, _, outputs: layer.scale * outputs)
+        return model
+
+    def train_worker(index):
+        model = create_scaled_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.005)
+
+        def read_weights():
+            flat = parameters_to_vector(model.parameters()).detach()
+            arrays = [parameter.detach().numpy().copy() for parameter in model.parameters()]
+            return flat, flat.double().numpy(), arrays, copy.deepcopy(model.state_dict())
+
+        flat, flat_array, arrays, by_name = _initial_weights = read_weights()  # The search also finds the initial dict.
+        declared = dict.fromkeys([lambda: flat, lambda: flat_array, lambda: arrays, lambda: by_name], model)
+        with Worker(model, optimizer, cluster.config.path, index=index, moving_averages=declared) as worker:
+            for _ in worker.iterate([None]):
+                take_step(model, optimizer, index)
+                weights = read_weights()
+                flat, flat_array = flat.lerp(weights[0], 1 - DECAY), DECAY * flat_array + (1 - DECAY) * weights[1]
+                arrays = [DECAY * old + (1 - DECAY) * new for old, new in zip(arrays, weights[2], strict=True)]
+                by_name = {name: tensor.lerp(weights[3][name], 1 - DECAY) for name, tensor in by_name.items()}
+        return flat, flat_array, np.concatenate(arrays, axis=None), parameters_to_vector(by_name.values())
+
+    model = create_scaled_model()
+    run = {"worker_count": 2, "rounds": ROUNDS, "local_steps": LOCAL_STEPS, "algorithm": PLAIN_AVERAGE}
+    with start_cluster(tmp_path, model, **run) as cluster:
+        results = run_workers(train_worker, 2)
+        expected = parameters_to_vector(compute_expected_average(cluster, name, 0) for name in model.state_dict())
+    for average in (average for averages in results for average in averages):
+        torch.testing.assert_close(torch.as_tensor(average).float(), expected, atol=1e-4, rtol=0)
+
+
+@pytest.mark.parametrize(
+    "average",
+    [np.zeros(144), lambda: np.zeros(144), lambda vector=np.zeros(143): vector, lambda: None],  # noqa: B008
+    ids=["no-function", "new-copy", "wrong-length", "none"],
+)
+def test_declared_average_that_cannot_be_written_is_refused(average):
+    model = create_model()
+    with pytest.raises(ConfigError, match="pass a function that returns them without a copy"):
+        Worker(model, torch.optim.SGD(model.parameters(), 0.02), moving_averages=[(average, model)])
 
 
 def test_average_that_is_updated_before_the_step_follows_the_commits(tmp_path):

@@ -136,7 +136,8 @@ def test_every_rank_refuses_what_would_make_the_ranks_differ(tmp_path):
     commands = [[sys.executable, "-c", REFUSALS_SCRIPT, tmp_path / "store", rank, cluster_file] for rank in "01"]
     processes = [subprocess.Popen(command, stdout=subprocess.PIPE, env=ENVIRONMENT) for command in commands]
     try:
-        first, second = (json.loads(process.communicate()[0]) for process in processes)
+        # In torch 2.10, gloo writes to stdout too.
+        first, second = (json.loads(process.communicate()[0].splitlines()[-1]) for process in processes)
     finally:
         for process in processes:
             process.kill()

@@ -119,6 +119,7 @@ def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has
     header = replace(create_header(1), steps=steps, replay=claim)
     audits = SealedAudits(
         history=AuditHistory(fleet.state),
+        parent_aggregate=np.full((1, 32), np.nan, np.float32),
         round_number=1,
         settings=fleet.settings,
         secret=fleet.secret,
@@ -137,7 +138,7 @@ def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has
     assert weights.history.state.histories.last_gains[0] == pytest.approx(worker._block_gains)
 
 
-@pytest.mark.xfail(strict=True, reason="It looks like an auditor with a wrong environment: docs/known-issues.md")
+@pytest.mark.xfail(strict=True, reason="SECURITY-627: it looks like an auditor with a wrong environment")
 def test_attackers_that_hold_all_shards_of_an_auditor_cannot_claim_another_environment():
     claim = ReplayClaim(state_hash="", batch_count=1, is_reset=True, rate_sums=b"", environment_hash="unknown")
     contribution = AuditedContribution(header=replace(create_header(), replay=claim), slice_hashes=(), gain_factor=1)

@@ -1,5 +1,7 @@
 """Evasions of an audit cost a worker its weight and its index, and a server's or an auditor's fault costs neither."""
 
+import itertools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -68,6 +70,80 @@ def test_worker_has_no_weight_from_its_first_timeout_at_an_auditor_that_others_r
         auditor.report(retry)
         assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
         assert list_failures(fleet) == []
+
+
+def run_audits_without_state(fleet, worker):
+    """Runs three rounds in which every audit of `worker` times out, and every other one passes."""
+    (auditor,) = fleet.auditors
+    for _ in range(3):
+        fleet.run_rounds()
+        for task in itertools.islice(iter(auditor.poll, None), 8):
+            auditor.report(task, "missing_state" if task.worker == worker else "match")
+
+
+def stop_worker(fleet, worker):
+    fleet.stop_worker(worker)
+    wait_until(lambda: sum(fleet.get_status().connected_workers.values()) == len(fleet.workers))
+
+
+def test_worker_that_is_down_before_its_pick_is_audited_when_it_returns(tmp_path):
+    """WRONG-620"""
+    with start_mock_fleet(tmp_path) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        stop_worker(fleet, 1)
+        task = auditor.take_task(1)
+        auditor.report(task, "missing_state")
+        run_audits_without_state(fleet, 1)
+        assert list_failures(fleet) == []
+
+        worker = fleet.start_worker(1)
+        assert task.contributions[0].header.round in worker.announcement.audit.retained_rounds
+        assert fleet.run_rounds().contributors == (0, 2, 3, 4)
+        retry = auditor.poll()
+        assert retry.contributions == task.contributions
+        auditor.report(retry)
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+        assert list_failures(fleet) == []
+
+
+def test_worker_cannot_postpone_an_audit_by_contributing_without_a_subscription(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        worker = fleet.workers[1]
+        for subscription in worker._subscriptions:
+            subscription.get_loop().call_soon_threadsafe(subscription.cancel)
+        wait_until(lambda: sum(fleet.get_status().connected_workers.values()) == 4)
+        auditor.report(auditor.take_task(1), "missing_state")
+        fleet.send_contributions([1])
+        wait_until(lambda: fleet.get_status().contribution_count == 1)
+        fleet.stop_worker(1)
+        run_audits_without_state(fleet, 1)
+        assert list_failures(fleet) == [(1, "suspended")]
+
+
+@pytest.fixture(scope="module")
+def failures_after_pick(tmp_path_factory):
+    """The failed audits of a run in which worker 1 stops after it has received the order of a pick."""
+    with start_mock_fleet(tmp_path_factory.mktemp("run")) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        task = auditor.take_task(1)
+        wait_until(lambda: fleet.workers[1].announcement.audit.retained_rounds)
+        stop_worker(fleet, 1)
+        auditor.report(task, "missing_state")
+        run_audits_without_state(fleet, 1)
+        return list_failures(fleet)
+
+
+def test_worker_cannot_postpone_an_audit_by_leaving_after_its_pick(failures_after_pick):
+    assert failures_after_pick == [(1, "suspended")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-621: an attacker that evades a pick does the same")
+def test_worker_that_is_preempted_just_after_its_pick_is_not_suspended(failures_after_pick):
+    assert failures_after_pick == []
 
 
 def test_worker_that_claims_the_environment_of_another_sites_auditor_is_not_sealed(tmp_path, monkeypatch):

@@ -75,7 +75,7 @@ def test_auditor_that_reads_no_other_worker_convicts_without_a_witness(tmp_path)
         fleet.convict(0)
 
 
-@pytest.mark.xfail(strict=True, reason="A shard's only auditor is the only source of that shard: docs/known-issues.md")
+@pytest.mark.xfail(strict=True, reason="WRONG-625: a shard's only auditor is the only source of that shard")
 def test_single_auditor_with_a_wrong_copy_of_one_shard_convicts_nobody(tmp_path):
     with start_mock_fleet(tmp_path) as fleet:
         (auditor,) = fleet.auditors

@@ -64,10 +64,10 @@ def test_decision_of_an_earlier_release_still_gives_up_its_rounds(tmp_path):
     content = b'{"revoked":[3],"resumption":{"generation":1700000900,"last_round":4,"head_generation":1700000000}}'
     write_checked(tmp_path / "decisions", [content])
     resumption = OperatorDecisions(tmp_path).resumption
-    assert resumption.gives_up(RECORDS[5])
-    assert resumption.gives_up(replace(RECORDS[5], generation=1700000000))
-    assert not resumption.gives_up(replace(RECORDS[4], generation=1700000000))
-    assert not resumption.gives_up(replace(RECORDS[5], generation=1700000900))
+    assert resumption.discards_record(RECORDS[5])
+    assert resumption.discards_record(replace(RECORDS[5], generation=1700000000))
+    assert not resumption.discards_record(replace(RECORDS[4], generation=1700000000))
+    assert not resumption.discards_record(replace(RECORDS[5], generation=1700000900))
 
 
 def test_aggregator_drops_a_leader_from_before_the_resume_although_its_round_is_higher(cluster):

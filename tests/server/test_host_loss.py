@@ -96,6 +96,33 @@ def test_standby_finds_the_lost_hosts_of_the_leaders_site(listener, server):
         assert asyncio.run(watch_peers()) == {"leader": {"127.0.0.1", "localhost"}}
 
 
+@pytest.mark.parametrize(("is_frozen", "expected"), [(True, {"leader": {"127.0.0.1"}}), (False, {})])
+def test_standby_tells_a_frozen_host_from_a_stopped_leader(listener, server, is_frozen, expected):
+    listener.listen(1024)  # With a full backlog, the host would count as lost.
+
+    async def call(*arguments):
+        await asyncio.Future()
+
+    async def fetch(*arguments):
+        if is_frozen:
+            await asyncio.Future()
+
+    async def watch_peers():
+        watch = PeerWatch(SimpleNamespace(config=config, call=call, fetch=fetch), "own")
+        task = asyncio.create_task(watch.run())
+        assert await watch.changed.wait_until(lambda: watch.suspects and watch.lost_hosts == expected, 30)
+        task.cancel()
+
+    specs = [
+        replace(server, name="own", role="coordinator", host="127.0.0.3", site="b"),
+        replace(server, name="leader", role="coordinator"),
+        server,
+    ]
+    config = SimpleNamespace(servers={spec.name: spec for spec in specs}, document=SimpleNamespace(workers=()))
+    config.get_servers = lambda role: [spec for spec in specs if spec.role == role]
+    asyncio.run(watch_peers())
+
+
 @pytest.mark.parametrize(("lost_hosts", "expected"), [({"a1", "a2"}, {0, 2}), ({"a1"}, set()), ({"b1"}, set())])
 def test_workers_are_lost_only_with_all_of_several_server_hosts_of_their_site(lost_hosts, expected):
     specs = [SimpleNamespace(host=host, site=host[0]) for host in ("a1", "a2", "b1")]

@@ -74,12 +74,12 @@ def test_worker_follows_a_leader_from_before_a_resume_only_if_it_is_confirmed(cl
 
 
 @pytest.mark.parametrize("has_joined", [False, True])
-@pytest.mark.parametrize("is_given_up", [False, True])
-def test_worker_that_learns_late_of_a_resume_stops_only_if_its_round_was_given_up(cluster, is_given_up, has_joined):
+@pytest.mark.parametrize("is_discarded", [False, True])
+def test_worker_that_learns_late_of_a_resume_stops_only_if_its_round_was_given_up(cluster, is_discarded, has_joined):
     """HANG-137"""
 
     async def answer_join(name, route, known, **options):
-        if is_given_up and known == RECORDS[3].commit.id:
+        if is_discarded and known == RECORDS[3].commit.id:
             raise RefusedError("forked", "another history")
         return Mock(commits=[RECORDS[5].commit])
 
@@ -96,7 +96,7 @@ def test_worker_that_learns_late_of_a_resume_stops_only_if_its_round_was_given_u
         await connection.transport.close()
         return connection.error
 
-    assert isinstance(asyncio.run(follow_leader()), IntegrityError) == (is_given_up and has_joined)
+    assert isinstance(asyncio.run(follow_leader()), IntegrityError) == (is_discarded and has_joined)
 
 
 def test_sealed_contribution_is_included_although_its_second_upload_has_too_few_steps(tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ from pullpush.protocol.messages import Acknowledgement, ReplicaStatus
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.server_list import ServerList
 from pullpush.server.coordinator.replica_group import ReplicaGroup
-from pullpush.server.replica.currency import find_missing_proof, has_announced_address
+from pullpush.server.replica.readiness_proofs import find_missing_proof, has_announced_address
 from tests.server.test_history_order import RECORDS, cluster  # noqa: F401
 
 # ruff: noqa: F811

@@ -30,13 +30,13 @@ TENSORS = {"weight": np.zeros(300, np.float32)}
 @pytest.mark.parametrize(
     ("host", "revision", "must_wait"), [("127.0.0.1", 1, True), ("127.0.0.2", None, True), ("127.0.0.1", None, False)]
 )
-def test_empty_replicas_of_one_deployed_host_wait_for_introductions(tmp_path, host, revision, must_wait):
+def test_empty_replicas_of_one_deployed_host_wait_for_peer_discovery(tmp_path, host, revision, must_wait):
     async def has_heard_added_replicas(config, has_heard_peers):
         status = ReplicaStatus(None, False, None, 0, has_heard_peers=has_heard_peers)
         view = ReplicaView(config, {spec.name: status for spec in config.get_servers("replica")})
         replica = Replica(config, "replica-0")
         await replica.transport.close()
-        return replica._follower._readiness._has_heard_added_replicas(view)
+        return replica._follower._readiness._has_waited_for_added_replicas(view)
 
     with LocalCluster.create(tmp_path, RunSettings(rounds=9, revision=revision), worker_count=1) as cluster:
         servers = tuple(replace(spec, host=host) for spec in cluster.config.document.servers)

@@ -35,7 +35,7 @@ def compute_adjustment(
 
     `class_counts[k]` is the number of samples of class k in this worker's shard. `reference_counts` are the counts or
     frequencies that the model should expect; without them, classes are equally frequent. The offsets favor a sample's
-    own class on average, which makes the loss too easy; in a large fleet, the margin cancels most of that.
+    own class on average, which lowers the loss; in a large fleet, the margin cancels most of that advantage.
     """
     counts = np.asarray(class_counts, np.float64)
     reference = np.ones_like(counts) if reference_counts is None else np.asarray(reference_counts, np.float64)

@@ -23,14 +23,18 @@ from pullpush.algorithm.kernels import (
 from pullpush.algorithm.settings import Quantizer
 
 SEGMENT_BLOCKS = 512
-"""The unit of pipelining. Its 512 KiB of float32 values stay in the L2 cache from one pass to the next."""
+"""The blocks per segment, which is the unit of pipelining. A segment's 512 KiB of float32 values stay in the L2 cache
+between passes.
+"""
 _MIN_MAGNITUDE = 1e-37
 """Smaller scales and peaks count as zero, because their inverse could overflow."""
 _STEP_FACTOR = 0.4
 """The step at 3 bits, as a multiple of `sum(|x| ** 3) / sum(x ** 2)`, which ignores zeros and grows with the tails. At
 4 bits, clipping would gain little and double the residual of a persistent update: see journal/compression.md."""
 _MAX_SCALE_GROWTH = 1.5
-"""Over the least-squares scale. Below 2, the error is smaller than the block, so error feedback is stable."""
+"""The largest scale, as a multiple of the least-squares scale. Below 2, the error's norm is smaller than the block's,
+so error feedback is stable.
+"""
 _FIXED_POINT_UNIT = np.float32(2**16)
 """A block's sums are taken in int32, which vectorizes and is exact in any order. No sum exceeds 2 ** 14."""
 _DITHER_COUNT = 4096
@@ -100,7 +104,7 @@ def _pack_codes(levels: Floats, bits: int, block: int, codes: Bytes) -> None:
 def decode_block(
     floats: Floats, codes: Bytes, bits: int, block: int, output: Floats, weight: float | None = None
 ) -> None:
-    """Writes the BLOCK_SIZE values of one block to `output`, or adds `weight` times them to it."""
+    """Writes the BLOCK_SIZE values of `block` to `output`. With `weight`, adds the weighted values to `output`."""
     if bits == 3:
         _unpack_codes(floats[block], codes, 3, block, weight, output)
     elif bits == 4:
@@ -123,7 +127,7 @@ def _decode_values(floats: Floats, codes: Bytes, bits: int, first_block: int, ou
 def _accumulate_payloads(
     payloads: ByteGroup, float_bytes: int, bits: int, weights: Matrix, first_block: int, total: Floats
 ) -> None:
-    """Adds one payload for each row of `weights`."""
+    """Adds `payloads[i]` to `total` for each row i of `weights`, which has a weight per block."""
     for row in range(len(weights)):
         floats = payloads[row][:float_bytes].view(np.float32)
         codes = payloads[row][float_bytes:]
@@ -144,7 +148,7 @@ def _pack_block(levels: Floats, bits: int, block: int, codes: Bytes) -> None:
 
 @compile_block_function
 def _find_peak(block_values: Floats, scratch: Floats) -> float:
-    """Returns the value of the largest magnitude, which is not finite if any value is not."""
+    """Returns the value of the largest magnitude. The result is not finite if any value is not finite."""
     # Integer maxima vectorize, and rank NaN highest.
     value_bits = block_values.view(np.int32)
     largest_magnitude = np.int32(0)
@@ -164,7 +168,7 @@ def _add_fixed_point(total: np.int32, term: np.float32) -> np.int32:
 
 @compile_kernel()
 def _quantize_to_peak(values: Floats, bits: int, dither: Floats, seed: int, scales: Floats, codes: Bytes) -> None:
-    """Gives each block's largest magnitude the highest level, and leaves the error in `values`."""
+    """Quantizes each block with its largest magnitude at the highest level, and leaves the error in `values`."""
     highest_level = np.float32((1 << (bits - 1)) - 1)
     levels = np.empty(BLOCK_SIZE, np.float32)
     scratch = np.empty(1, np.float32)
@@ -186,8 +190,8 @@ def _quantize_to_peak(values: Floats, bits: int, dither: Floats, seed: int, scal
 def fit_block(source: Floats, bits: int, block: int, levels: Floats, scales: Floats, codes: Bytes) -> None:
     """Quantizes one block to 3 or 4 bits, and leaves the error in `source`. `levels` is scratch of the same length.
 
-    There is one more negative level than positive ones, so the scale takes the sign that gives it to the peak. Zero
-    stays zero.
+    There is one more negative level than positive ones, so the sign of the scale is chosen such that the peak gets the
+    lowest level. Zero stays zero.
     """
     lowest_level = -np.float32(1 << (bits - 1))
     highest_level = -lowest_level - np.float32(1)
@@ -247,8 +251,8 @@ def encode(
 ) -> Bytes:
     """Returns the payload, and overwrites `values` with the quantization error.
 
-    Under 8 bits, "fitted" needs a caller that feeds that error back. Otherwise it rounds to nearest, or without bias if
-    `dither_seed` is given.
+    Under 8 bits, the caller of the "fitted" quantizer must feed that error back. In all other cases, values are rounded
+    to nearest, or without bias if `dither_seed` is given.
     """
     payload = np.empty(get_encoded_size(len(values), bits), np.uint8) if output is None else output
     floats, codes = split_payload(payload, len(values), bits)
@@ -263,7 +267,7 @@ def encode(
 
 
 def decode(payload: Bytes, bits: int, output: Floats) -> Floats:
-    """Writes the payload's values to `output` and returns it."""
+    """Writes the payload's values to `output`, and returns `output`."""
     _decode_values(*split_payload(payload, len(output), bits), bits, 0, output)
     return output
 
@@ -280,7 +284,7 @@ class Encoded:
         _decode_values(self._floats, self._codes, self._bits, first_block, output)
 
     def get_sections(self, blocks: slice) -> tuple[Bytes, Bytes]:
-        """Returns views of the float32 section and the codes of `blocks`. Concatenated, they are a payload of those."""
+        """Returns views of the float32 section and the codes of `blocks`. Concatenated, they are a valid payload."""
         float_count, code_count = (BLOCK_SIZE, 0) if self._bits == 32 else (1, BLOCK_SIZE * self._bits // 8)
         floats = self._floats[blocks.start * float_count : blocks.stop * float_count]
         return floats.view(np.uint8), self._codes[blocks.start * code_count : blocks.stop * code_count]
@@ -291,7 +295,7 @@ def compute_weighted_sum(
 ) -> Floats:
     """Fills `output` with the sum of `block_weights[i, b]` times block `first_block + b` of `payloads[i]`, in order.
 
-    The payloads have one length.
+    All payloads must have the same length.
     """
     output[:] = 0
     if not payloads:

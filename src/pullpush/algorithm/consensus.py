@@ -34,7 +34,9 @@ MAX_RESIDUAL_GROWTH = 2
 MIN_RATE_FRACTION = 0.1
 """The smallest divisor of the drift correction, as a fraction of the recent peak rate."""
 _MAX_UPDATE_RATIO = 30
-"""The distance from the aggregate beyond which an update has diverged, in spreads and in norms of the aggregate."""
+"""An update has diverged if its distance from the aggregate exceeds this multiple of both the spread and the
+aggregate's norm.
+"""
 
 
 @compile_block_function
@@ -51,7 +53,7 @@ def _narrow(value: np.float32) -> np.uint16:
 
 @compile_block_function
 def _add_offset(base: np.float32, factor: float, deviation: np.uint16) -> np.float32:
-    """A factor of 0 also ignores a deviation that is not finite."""
+    """Returns `base + factor * deviation`. With a `factor` of 0, a non-finite `deviation` is ignored."""
     return base + factor * _widen(deviation) if factor != 0 else base
 
 
@@ -114,7 +116,7 @@ def _fit_difference(
     scales: Floats,
     codes: Bytes,
 ) -> None:
-    """Also encodes each block in 4 bits, which overlaps the next block's loads and saves a third of the time."""
+    """Like `_add_difference`, but encodes each block in 4 bits at once, which saves a third of the time."""
     total, levels = np.empty(BLOCK_SIZE, np.float32), np.empty(BLOCK_SIZE, np.float32)
     for block in range(len(gains)):
         i = slice(block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE)
@@ -137,9 +139,9 @@ def _update_correction(
     correction: Floats,
     deviation: Halves,
 ) -> Doubles:
-    """Advances `correction`, and sets `deviation` to that of `local` from the average.
+    """Advances `correction`, and sets `deviation` to `local` minus the average, which is `model + update`.
 
-    Returns the squared norms of that deviation, of the aggregate less the worker's update, and of the aggregate.
+    Returns the squared norms of that deviation, of the aggregate minus the worker's update, and of the aggregate.
     """
     squared_norms = np.zeros(3)
     for block in range(len(gains)):
@@ -162,7 +164,7 @@ def _update_correction(
 
 
 class ConsensusState:
-    """What a worker carries between rounds. One round is:
+    """The state that a worker keeps between rounds. One round is:
 
     1. `begin_round`, which sets `local` to the round's start;
     2. local steps on `local`, each followed by `local += learning_rate * correction`;
@@ -196,18 +198,18 @@ class ConsensusState:
 
     @property
     def start(self) -> Floats:
-        """The round's start, which may be edited. It takes memory from its first use, which must be within a round."""
+        """The round's start, writable. The array is allocated on first use, which must be within a round."""
         if self._start is None:
             self._start = create_aligned_zeros(len(self.local))
             _compute_start(self._model, self._offset_factor, self.deviation, self._start)
         return self._start
 
     def begin_round(self, model: Floats, spread: float) -> None:
-        """Makes the pull-push step against the committed `model`. `spread` is that of its commit.
+        """Makes the pull-push step against the committed `model`. `spread` is from the same commit.
 
-        `model` must keep its values until the round's aggregate is absorbed.
-        The push is relative to that spread, so the offset vanishes with the learning rate. Under a lasting offset, the
-        run optimizes the workers' starts and not the committed model: see journal/push-schedule.md.
+        `model` must keep its values until the round's aggregate is absorbed. The push is relative to `spread`, so the
+        offset vanishes with the learning rate. Under a lasting offset, the run optimizes the workers' starts and not
+        the committed model: see journal/push-schedule.md.
         """
         self._model, self._offset_factor, self.offset_length = model, 0.0, 0.0
         if self._squared_deviation is None or not math.isfinite(self._squared_deviation):
@@ -230,7 +232,7 @@ class ConsensusState:
         self._squared_deviation = None
 
     def record_work(self, learning_rate_sums: Floats, step_fraction: float) -> None:
-        """Takes each tensor's learning rate summed over the steps taken, and those steps as a fraction of H."""
+        """Records each tensor's learning rate summed over the steps taken. `step_fraction` is those steps over H."""
         rates = np.zeros_like(self._previous_rates)
         if step_fraction > 0:
             rates[:] = learning_rate_sums[self._block_tensors] / step_fraction
@@ -263,7 +265,10 @@ class ConsensusState:
         return payload
 
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
-        """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""
+        """Updates the correction and the deviation of `blocks` from the decoded aggregate `update`.
+
+        `previous_model` has the committed values of `blocks` before the outer step.
+        """
         values = get_value_range(blocks)
         squared_deviation, squared_difference, squared_aggregate = _update_correction(
             update,
@@ -295,9 +300,9 @@ class ConsensusState:
         self._reset_count += 1
 
     def export_state(self) -> dict[str, NDArray[Any]]:
-        """Call before `begin_round`. Has the deviation and the residual only if those are used.
+        """Returns the state, with the deviation and the residual only if the next round uses them.
 
-        It copies no array. They keep their values until `record_work`.
+        Call before `begin_round`. The arrays are not copied, and keep their values until `record_work`.
         """
         has_offset = self._squared_deviation is not None and math.isfinite(self._squared_deviation)
         state = self._get_vectors(has_offset)
@@ -305,7 +310,7 @@ class ConsensusState:
         return state | ({"squared_deviation": np.array(self._squared_deviation)} if has_offset else {})
 
     def import_state(self, state: Mapping[str, NDArray[Any]]) -> None:
-        """Adopts a result of `export_state`. Raises ValueError if a dtype or shape does not fit."""
+        """Loads a result of `export_state`. Raises ValueError if a dtype or shape does not match."""
         has_offset = "squared_deviation" in state
         for name, vector in self._get_vectors(has_offset).items():
             if (actual := (state[name].dtype, state[name].shape)) != (vector.dtype, vector.shape):
@@ -319,7 +324,7 @@ class ConsensusState:
         return vectors | ({"deviation": self.deviation, "residual": self.residual} if has_offset else {})
 
     def _get_start_terms(self, model: Floats, values: slice = slice(None)) -> tuple[Floats, float]:
-        """Returns `base` and `factor` of the kernels. `model` has the committed values of that range."""
+        """Returns the kernels' `base` and `factor`. `model` has the committed values of the range `values`."""
         return (model, self._offset_factor) if self._start is None else (self._start[values], 0.0)
 
 

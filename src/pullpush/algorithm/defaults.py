@@ -16,24 +16,30 @@ from pullpush.algorithm.shard_weights import compute_shard_weights
 _MAX_OUTER_RATE = 1.3
 """Above 4 / 3, a high momentum diverges in a direction in which the workers converge within a round."""
 _STEP_COUNT_AT_UNIT_GAIN = 12_800
-"""The steps of all workers in the whole run up to which it is a plain average."""
+"""The total number of steps of all workers in the run up to which the outer gain is 1, so that the outer step is a
+plain average.
+"""
 _HORIZON_EXPONENT = 0.4
 _MAX_DRIFT_GAIN = 0.3
 _DRIFT_GAIN_PER_HORIZON = 3.0
 _DRIFT_GAIN_PER_DECAY = 5.0
-"""`drift_gain / (1 - drift_decay)`. The correction multiplies a persistent error of the aggregate by 1 + this."""
+"""The ratio `drift_gain / (1 - drift_decay)`. The correction multiplies a persistent error of the aggregate by 1 plus
+this ratio.
+"""
 _MIN_GAIN_FOR_TENSOR_MOMENTS = 4.0
 _MIN_WORKERS_FOR_SHORT_DOWNLOAD = 32
-"""A smaller fleet saves little time, and keeps bytes that no server fault changes: see journal/compression.md."""
+"""A smaller fleet would save little time with 3 bits. With 8 bits, no server fault changes its bytes: see
+journal/compression.md.
+"""
 
 
 def _compute_max_horizon(round_count: int) -> float:
-    """Returns the most rounds that the momentum may average, `1 / (1 - momentum)`, so that its oscillation decays."""
+    """Returns the largest horizon `1 / (1 - momentum)`, in rounds, whose oscillation decays within the run."""
     return math.pow(round_count, _HORIZON_EXPONENT)
 
 
 def _count_effective_workers(settings: AlgorithmSettings, shard_sizes: Sequence[float]) -> float:
-    """Returns the number of equal weights that would divide the updates' noise by as much as these shards' do."""
+    """Returns the number of equal shards that would reduce the updates' noise as much as `shard_sizes` do."""
     weights = compute_shard_weights(settings, np.array(shard_sizes, np.float64))
     return round(1 / float(np.square(weights).sum()), 4)
 

@@ -1,4 +1,4 @@
-"""Relates one worker's BatchNorm statistics to the fleet's. The package `batch_norm` has the parts and the terms."""
+"""Relates one worker's BatchNorm statistics to the fleet's. The package `batch_norm` defines the terms."""
 
 from dataclasses import dataclass
 
@@ -14,17 +14,19 @@ from pullpush.algorithm.batch_norm.sparse_channels import find_sparse_channels
 from pullpush.algorithm.kernels import Doubles
 
 SKEW_FACTOR = 3.0
-"""The weight of the committed statistics per unit of skew, which is the share of a layer's variance in the offset."""
+"""The weight of the committed statistics per unit of skew. Skew is the offset's share of a layer's variance."""
 MAX_COMMITTED_WEIGHT = 0.5
-"""The limit of that weight at the peak learning rate. A deep network diverges on committed statistics alone."""
+"""The largest weight of the committed statistics at the peak learning rate. A deep network diverges on committed
+statistics alone.
+"""
 
 
 @dataclass
 class RoundHistory:
-    """What a worker remembers of its earlier rounds."""
+    """A worker's record of its earlier rounds."""
 
     number: int = 0
-    """That of the round in progress, or of the last one."""
+    """The number of the round in progress, or else of the last round."""
     finished_number: int = -1
     has_calibrated: bool = False
     """Whether round `number` has measured offsets that were unknown."""
@@ -35,14 +37,14 @@ class RoundHistory:
 
 @dataclass
 class ChannelRoles:
-    """Facts that only the model's code has."""
+    """The properties of the channels that only the model's code reveals."""
 
     is_data: Mask
     """The channels that are features of the data itself."""
     is_frozen: Mask
     """The channels whose buffers must not change. They are normalized by the committed statistics alone."""
     first_channel: int = 0
-    """A channel of the layer that runs first."""
+    """The index of a channel of the layer that runs first."""
 
 
 class FleetStatistics:
@@ -87,9 +89,9 @@ class FleetStatistics:
         return 2 / (self.window + 1)
 
     def reset(self) -> None:
-        """Call after local training diverged. The committed statistics, a possible cause, get no weight for a while.
+        """Call after local training diverged. Gives the committed statistics, a possible cause, no weight for a time.
 
-        That is one round after a single bad batch, and four times as long whenever the divergence returns at once.
+        The time is one round at first, and is multiplied by four whenever the divergence returns at once.
         """
         history = self.history
         has_returned = history.number <= history.fallback_end
@@ -98,7 +100,7 @@ class FleetStatistics:
         history.finished_number, history.has_calibrated = -1, False
 
     def list_state_parts(self) -> dict[str, object]:
-        """Returns the dataclasses that hold all that one round hands to the next."""
+        """Returns, by name, the dataclasses that hold all state that persists between rounds."""
         names = "history", "roles", "rate_factor", "mean_limits", "measurement", "offsets", "predictor"
         return {name: getattr(self, name) for name in names}
 
@@ -109,7 +111,10 @@ class FleetStatistics:
     def begin_round(
         self, round_number: int, buffers: Doubles, learning_rates: ArrayLike, is_trained: Mask | None = None
     ) -> None:
-        """Takes the committed buffers, the first step's rates, and whether each layer has a function to preserve."""
+        """Starts a round from the committed `buffers` and the first step's `learning_rates`.
+
+        `is_trained` marks the layers whose function must be preserved.
+        """
         history = self.history
         if history.finished_number != round_number - 1:
             self.predictor = Predictor.create(self.channels.total_count)
@@ -127,7 +132,7 @@ class FleetStatistics:
         self.lacks_offsets = ~self.offsets.is_known & is_trained[self.channels.layer_indices]
 
     def set_data_channels(self, is_data: Mask) -> None:
-        """Takes the channels that are features of the data itself."""
+        """Marks the channels in the mask `is_data` as features of the data itself."""
         self.roles.is_data = is_data
         self._is_sparse = find_sparse_channels(self.channels, self.committed, is_data)
         self.offsets.assign(0, self._is_sparse)
@@ -142,15 +147,16 @@ class FleetStatistics:
         return np.stack([weights * np.exp(self.offsets.values[1]), input_scales, shifts])
 
     def get_next_step_count(self, step_count: int) -> int:
-        """Returns when to call `record` next, given the round's steps so far."""
+        """Returns the step count at which to call `record` next. `step_count` is the round's steps so far."""
         if step_count == 0 and self.lacks_offsets.any():
             return 1
         return (step_count // self.window + 1) * self.window
 
     def calibrate(self, moments: Doubles, has_exact_buffers: bool = False) -> None:
-        """Takes the worker's moments under the committed function, for the layers without offsets; NaN if uncalled.
+        """Sets the unknown offsets from the worker's `moments` under the committed function.
 
-        The buffers are exact after a calibration round. Those of later rounds are predictions.
+        `moments` is NaN for a layer that was not called. The buffers are exact after a calibration round, and are
+        predictions after later rounds.
         """
         statistics = self.channels.encode(moments)
         is_calibrated = self.lacks_offsets & np.isfinite(statistics).all(axis=0)
@@ -163,14 +169,15 @@ class FleetStatistics:
             np.copyto(own, statistics, where=is_calibrated)
         self._record_means()
         if self.history.number > 1 and not has_exact_buffers:
-            # The data's own mean does not move, and an error below one deviation is cheaper than a lost offset.
+            # The data's own mean does not move, and an error below one standard deviation costs less than a lost
+            # offset.
             limits, sizes = self.mean_limits, self.offsets.compute_sizes(self.channels)
             is_buffer_error = self._find_off_center() & limits.find_negligible_offsets(sizes) & (sizes > 1)
             is_buffer_error &= is_calibrated & ~self.roles.is_data & (not limits.has_single_class)
             self.offsets.anchors[0, is_buffer_error] = self.offsets.values[0, is_buffer_error] = 0
 
     def record(self, step_count: int, averages: Doubles, batch_counts: Doubles | int) -> None:
-        """Takes moving averages of the batch means and variances, which began the round at zero."""
+        """Records `averages`, the moving averages of the batch means and variances, which start each round at zero."""
         decays = np.broadcast_to((1 - self.averaging_rate) ** batch_counts, self.channels.total_count)
         if self.measurement.record(self.channels, step_count, averages, decays).any():
             # Offsets that followed later steps would undo the normalization, and a deep network would diverge.
@@ -184,7 +191,7 @@ class FleetStatistics:
     def finish_round(self, outer_momentum: float, significance: float = 1.0) -> Doubles:
         """Returns the buffers that should fit the next commit; NaN for a layer that has not trained in this round.
 
-        A trained layer's buffers follow the part `significance` of the change that was measured.
+        A trained layer's buffers move by the fraction `significance` of the measured change.
         """
         start, end = self.measurement.start, self.measurement.end
         weights = self._compute_batch_weights() * np.where(self._is_untrained, 1, significance)
@@ -221,7 +228,7 @@ class FleetStatistics:
         """Returns the weight of the batch's statistics; the committed statistics have the rest.
 
         Batch statistics keep training stable, but hide from the gradient what the worker's samples have in common,
-        which under label skew is their class. So their weight falls with the skew and with the learning rate.
+        which under label skew is their class. So the batch's weight falls with the skew and with the learning rate.
         """
         squares = self.offsets.values[0] ** 2
         skews = self.channels.average_by_layer(squares / (squares + np.exp(2 * self.offsets.values[1])))

@@ -42,9 +42,9 @@ def _hash_source_files(function: Callable[..., Any]) -> int:
 
 
 def compile_block_function(function: _Function) -> _Function:
-    """Compiles a function that kernels call for each block. It cannot allocate, and uses plain IEEE operations.
+    """Compiles a function that kernels call for each block. The result cannot allocate, and uses plain IEEE operations.
 
-    It counts no references to its arrays, which would take as long as decoding the block.
+    It has no reference counting for arrays, which would take as long as decoding the block.
     """
     import numba
 
@@ -59,7 +59,7 @@ def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callab
     IEEE, with no fused multiply-add. `reassociate` lets sums vectorize, so their last bits depend on the CPU: never use
     it on the path that replays committed rounds.
     """
-    import numba  # Imported here, so that a reader of records gets this module's types without it.
+    import numba  # Imported here, so that a reader of records can use this module's types without loading Numba.
 
     argument_types = {
         "Floats": numba.float32[::1],
@@ -80,7 +80,8 @@ def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callab
         signature = tuple(argument_types[kind] for name, kind in function.__annotations__.items() if name != "return")
         fastmath = {"reassoc"} if reassociate else False
         options: dict[str, Any] = {"nogil": True, "error_model": "numpy", "fastmath": fastmath}
-        # Numba names cache files after the function. It would reuse the machine code of an earlier release's callee.
+        # Numba names cache files after the function. Without the hash, it would reuse the machine code of an earlier
+        # release's callee.
         function.__qualname__ += f"_{_hash_source_files(function):x}"
         with contextlib.suppress(Exception):  # A damaged cache file can raise anything while it is unpickled.
             return cast(_Function, numba.njit([signature], cache=True, **options)(function))

@@ -1,7 +1,8 @@
 """Matrix products whose bits are the same on every CPU.
 
-`@` calls BLAS, whose order of summation and use of fused multiply-add depend on the CPU and on the thread count. The
-weights of a round must not, so rules use `multiply_arrays`. See journal/bugs/wrong-21-older-filter-state.md.
+`@` calls BLAS, whose order of summation and use of fused multiply-add depend on the CPU and on the thread count. A
+round's weights must not depend on either, so rules use `multiply_arrays`. See
+journal/bugs/wrong-21-older-filter-state.md.
 """
 
 from __future__ import annotations
@@ -19,7 +20,7 @@ from numpy.typing import NDArray
 from pullpush.algorithm.kernels import Doubles, Floats, Matrix, compile_block_function, compile_kernel
 from pullpush.algorithm.threads import run_in_parts
 
-_TILE_ROW_COUNT = 16  # These rows of the product share each load of four rows of the right factor.
+_TILE_ROW_COUNT = 16  # Rows of the product that share each load of four rows of the right factor.
 _LANE_COUNT = 32
 _GRAM_BAND_SIZE = 256
 _INTEGER_NORM = 4000  # With rounding, a norm stays below 2 ** 12, and each partial sum of a product below 2 ** 24.
@@ -27,7 +28,7 @@ _INTEGER_NORM = 4000  # With rounding, a norm stays below 2 ** 12, and each part
 
 @compile_kernel()
 def _add_product(left: Matrix, right: Matrix, product: Matrix) -> None:
-    """Vectorizes over the product's columns, so that no sum is reordered."""
+    """Adds `left @ right` to `product`. Vectorizes over the product's columns, so that no sum is reordered."""
     unrolled_count = len(right) // 4 * 4
     for first_row in range(0, len(left), _TILE_ROW_COUNT):
         for k in range(0, unrolled_count, 4):
@@ -127,7 +128,7 @@ def _normalize_rows(rows: Doubles, row_size: int) -> None:
             row[j] *= factor
 
 
-def _flatten_to_doubles(array: NDArray[Any]) -> Doubles:
+def _flatten_to_float64(array: NDArray[Any]) -> Doubles:
     return np.require(array, np.float64, ("C", "W")).reshape(-1)
 
 
@@ -146,7 +147,7 @@ def compute_distances(rows: NDArray[Any], center: NDArray[Any] | float = 0.0) ->
     """Returns the Euclidean distance from `center` along the last axis of `rows`."""
     distances = np.empty(rows.shape[:-1])
     vector = np.full(rows.shape[-1], center, np.float64)
-    _measure_distances(_flatten_to_doubles(rows), vector, distances.reshape(-1))
+    _measure_distances(_flatten_to_float64(rows), vector, distances.reshape(-1))
     return distances
 
 
@@ -158,9 +159,10 @@ def normalize_rows(rows: NDArray[Any]) -> Doubles:
 
 
 def round_rows(rows: Floats) -> tuple[Floats, Floats]:
-    """Returns integers and their unit in each row. Their products are exact in float32, in whatever order BLAS sums.
+    """Returns `rows` rounded to integer multiples of a unit per row, as the integers and the units.
 
-    For a sketch, the error of such an inner product is about 1e-4 of the product of the norms.
+    The integers' inner products are exact in float32, in whatever order BLAS sums. For a sketch, the rounding error of
+    an inner product is about 1e-4 of the product of the norms.
     """
     units = (np.sqrt(compute_inner_products(rows, rows)) / _INTEGER_NORM + 1e-20).astype(np.float32)
     integers = rows / units[:, None]
@@ -200,7 +202,7 @@ def multiply_arrays(left: NDArray[Any], right: NDArray[Any]) -> Any:
     """Returns `left @ right` of vectors or matrices. The product of two matrices is computed in float32."""
     if left.ndim == 2 and right.ndim == 1 and left.dtype == np.float64:
         projections = np.empty(len(left))
-        _project_rows(_flatten_to_doubles(left), _flatten_to_doubles(right), projections)
+        _project_rows(_flatten_to_float64(left), _flatten_to_float64(right), projections)
         return projections
     if left.ndim == 2 and right.ndim == 1 and left.dtype == right.dtype == np.float32:
         return compute_inner_products(left, right[None]).astype(np.float32)
@@ -208,7 +210,7 @@ def multiply_arrays(left: NDArray[Any], right: NDArray[Any]) -> Any:
         return (left * right).sum(axis=-1)
     if left.ndim == 1 and right.dtype == np.float64:
         total = np.zeros(right.shape[1])
-        _add_weighted_rows(_flatten_to_doubles(left), _flatten_to_doubles(right), total)
+        _add_weighted_rows(_flatten_to_float64(left), _flatten_to_float64(right), total)
         return total
     if left.ndim == 1:
         return multiply_sparse(left[None], right)[0]

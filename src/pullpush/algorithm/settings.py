@@ -17,7 +17,7 @@ Fraction = Annotated[float, Meta(ge=0, le=1)]
 SecondMoment = Literal["feature", "tensor", "output", "element"]
 Auto = Literal["auto"]
 AUTO: Auto = "auto"
-"""Stands for a value that round 0 derives from the size of the run: see defaults.py."""
+"""A placeholder for a value that round 0 derives from the size of the run: see defaults.py."""
 
 
 class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -44,14 +44,15 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     """Whose statistics BatchNorm layers train on. "local" leaves the layers as they are, which saves a few percent of a
     step, suits IID shards and costs up to 30 points under label skew: see journal/fleet-batch-norm.md."""
     second_moment: SecondMoment | Auto = AUTO
-    """What Adam keeps one scale for: each tensor, only the output layer's tensors, or each element as usual. "tensor"
-    gains up to 6 points under label skew, and costs a transformer up to 1.3: see journal/outer-gain.md. "feature" is
-    "tensor", but with a scale per feature in an input layer with rare features."""
+    """The granularity of Adam's second moment: per tensor, per tensor in the output layer only, or per element.
+    "tensor" gains up to 6 points under label skew, and costs a transformer up to 1.3: see journal/outer-gain.md.
+    "feature" is "tensor", but with a scale per feature in an input layer with rare features.
+    """
 
     # Encoding
     upload_bits: UploadBits = 4
     download_bits: DownloadBits | Auto = AUTO
-    """Also of the sums between sites."""
+    """The encoding of the aggregate, and of the sums between sites."""
 
     def get_byzantine_count(self, worker_count: int) -> int:
         """Returns f, the number of Byzantine workers to tolerate."""
@@ -68,7 +69,9 @@ class ResolvedSettings(AlgorithmSettings, frozen=True, kw_only=True):
     second_moment: SecondMoment
     download_bits: DownloadBits
     quantizer: Quantizer = "fitted"
-    """For codes under 8 bits. The runs of releases up to 0.3.0 keep "peak", and have no error feedback on servers."""
+    """The quantizer for codes under 8 bits. Runs of releases up to 0.3.0 keep "peak", and have no error feedback on
+    servers.
+    """
 
     @property
     def site_sum_bits(self) -> int:

@@ -1,4 +1,4 @@
-"""What follows from the operator's shard sizes alone: each worker's nominal weight, and its factor on the drift gain.
+"""Derives each worker's nominal weight, and its factor on the drift gain, from the configured shard sizes.
 
 journal/shard-weights.md has the evidence for each constant.
 """
@@ -10,10 +10,11 @@ from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.settings import AlgorithmSettings
 
 CAP_EXEMPTION_SHARE = 0.075
-"""`max_shard_weight` fades out between this share of all data and twice it. The other shards cannot replace so large a
-shard, so capping it costs as much as its absence."""
+"""The cap of `max_shard_weight` fades out as a shard's share of all data rises from this value to twice this value. The
+other shards cannot replace so large a shard, so capping it costs as much accuracy as its absence.
+"""
 MAX_GAIN_FACTOR = 2.0
-"""A higher drift gain oscillates with the outer momentum."""
+"""The largest factor on the drift gain. A higher gain oscillates with the outer momentum."""
 
 
 def _sum_suffixes(values: Doubles) -> Doubles:
@@ -39,7 +40,7 @@ def compute_shard_weights(settings: AlgorithmSettings, shard_sizes: Doubles) -> 
         return shares
     descending = np.sort(shares)[::-1]
     cap = compute_weight_cap(shares, settings.max_shard_weight)
-    # With the k largest at their floors, the others are scaled to fill what those leave.
+    # With the k largest weights at their floors, the other weights are scaled so that the sum is 1.
     surpluses = np.cumsum(np.r_[0, (descending - _compute_floors(descending))[:-1]])
     scale = ((_sum_suffixes(descending) + surpluses) / _sum_suffixes(np.minimum(descending, cap))).min()
     weights: Doubles = np.maximum(scale * np.minimum(shares, cap), _compute_floors(shares))
@@ -49,7 +50,8 @@ def compute_shard_weights(settings: AlgorithmSettings, shard_sizes: Doubles) -> 
 def compute_gain_factors(settings: AlgorithmSettings, shard_sizes: Doubles) -> Doubles:
     """Returns each worker's nominal weight over its share of the data, up to MAX_GAIN_FACTOR.
 
-    With its drift gain scaled by this, the corrections sum to zero over the data, and so make up for a part of the cap.
+    With each drift gain scaled by this factor, the corrections sum to zero over the data, which partly compensates for
+    the cap.
     """
     factors: Doubles = compute_shard_weights(settings, shard_sizes) * shard_sizes.sum() / shard_sizes
     return np.minimum(factors, MAX_GAIN_FACTOR)

@@ -1,4 +1,4 @@
-"""Norms and a secret random projection of encoded updates. Both add across slices."""
+"""Norms and a secret random projection of encoded updates. Both are additive across slices."""
 
 from __future__ import annotations
 
@@ -26,7 +26,7 @@ _SIGN_COUNT = 4096
 
 @compile_block_function
 def _move_buckets(buckets: Floats, sketch: Floats, tensor_sketch: Floats) -> None:
-    """Adds the buckets of one tensor to both sketches, and empties them."""
+    """Adds the `buckets` of one tensor to `sketch` and `tensor_sketch`, and sets the buckets to zero."""
     for first in range(0, _BUCKET_COUNT, TENSOR_SKETCH_SIZE):
         row = buckets[first : first + TENSOR_SKETCH_SIZE]
         for j in range(TENSOR_SKETCH_SIZE):
@@ -49,7 +49,7 @@ def _measure_blocks(
     tensor_sketches: Matrix,
     squares: Doubles,
 ) -> None:
-    """Adds to the last three arrays. `sketch` has _BUCKET_COUNT values."""
+    """Adds to `sketch`, `tensor_sketches` and `squares`. `sketch` has _BUCKET_COUNT values."""
     values = np.empty(BLOCK_SIZE, np.float32)
     buckets = np.zeros(_BUCKET_COUNT, np.float32)
     for block in range(len(block_tensors)):

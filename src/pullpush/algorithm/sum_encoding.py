@@ -50,7 +50,7 @@ def _add_residual(scales: Floats, codes: Bytes, values: Floats) -> None:
 def encode_with_feedback(values: Floats, bits: int, residual: Bytes | None, next_residual: Bytes) -> Bytes:
     """Returns the payload of `values` plus the parent round's `residual`, and writes its error to `next_residual`.
 
-    It overwrites `values`. The two residuals may be one array.
+    Overwrites `values`. `residual` and `next_residual` may be the same array.
     """
     if residual is not None:
         _add_residual(*split_payload(residual, len(values), RESIDUAL_BITS), values)

@@ -1,4 +1,4 @@
-"""Spreads a large computation over the leader's cores. The parts must be independent, so that no bit depends on it."""
+"""Spreads a large computation over threads. The parts must be independent, so that the split changes no bit."""
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -6,11 +6,13 @@ from itertools import pairwise
 
 _THREAD_COUNT = 4
 _MIN_PART_OPERATIONS = 10**8
-"""Multiplications of a few milliseconds. With a tenth of this, the threads slowed the rules at 256 workers."""
+"""The fewest multiplications per thread, which take a few milliseconds. With a tenth as many, the threads slowed the
+rules at 256 workers.
+"""
 
 
 def run_in_parts(function: Callable[[slice], object], index_count: int, operation_count: int) -> None:
-    """Calls `function` with slices that cover `range(index_count)`. It should release the GIL."""
+    """Calls `function` with slices that cover `range(index_count)`. `function` should release the GIL."""
     part_count = max(min(_THREAD_COUNT, index_count, operation_count // _MIN_PART_OPERATIONS), 1)
     bounds = (index_count * part // part_count for part in range(part_count + 1))
     own_part, *other_parts = (slice(*pair) for pair in pairwise(bounds))

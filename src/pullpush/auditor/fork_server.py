@@ -1,4 +1,4 @@
-"""Starts the training script from a process that has imported its libraries, which takes seconds each time.
+"""Forks the training script from a process that has already imported its libraries, which saves seconds.
 
 Each script runs under a supervisor, which reports the exit code on a socket and kills the script's process group when
 that socket closes. So no script outlives a killed auditor.
@@ -34,7 +34,7 @@ _PRELOADED_PACKAGES = {
     *("PIL", "accelerate", "lightning", "numba", "numpy", "pandas", "pullpush", "pytorch_lightning", "scipy"),
     *("sklearn", "sympy", "timm", "torch", "torchmetrics", "torchvision", "transformers"),
 }
-"""Only libraries: the script's own modules can read RANK when they are imported."""
+"""Only libraries are preloaded, because the script's own modules can read RANK when they are imported."""
 
 
 class _Request(msgspec.Struct, frozen=True):
@@ -43,11 +43,11 @@ class _Request(msgspec.Struct, frozen=True):
     is_fresh: bool = False
     """Whether a command gets a new interpreter, as a worker does."""
     modules: tuple[str, ...] | None = None
-    """If present, the server imports these and starts nothing."""
+    """If not None, the server imports these modules and starts no script."""
 
 
 class ScriptProcess:
-    """One start of the script. `close` kills it."""
+    """One process of the script. `close` kills the process."""
 
     def __init__(self, channel: socket.socket) -> None:
         self._channel = channel
@@ -66,7 +66,7 @@ class ScriptProcess:
 
 
 class ForkServer:
-    """Create it while this process has no other thread, and use it as a context manager."""
+    """The handle of the fork server, a context manager. Create it while this process has no other thread."""
 
     def __init__(self, script: Script) -> None:
         self._control, server_end = socket.socketpair()
@@ -87,7 +87,7 @@ class ForkServer:
             os.waitpid(self._pid, 0)
 
     def check_alive(self) -> None:
-        """Raises UnavailableError if the server has died. It cannot be forked again once there are threads."""
+        """Raises UnavailableError if the server has died, since a process with threads cannot fork a new server."""
         with contextlib.suppress(BlockingIOError):
             self._control.recv(1, socket.MSG_DONTWAIT)
             raise UnavailableError("the auditor's fork server has died; restart the auditor")
@@ -99,7 +99,7 @@ class ForkServer:
             await asyncio.get_running_loop().sock_recv(channel, 1)
 
     async def start_script(self, variables: Mapping[str, str], log_path: Path, *, is_fresh: bool) -> ScriptProcess:
-        """`variables` are added to this process's environment."""
+        """Starts the script with this process's environment plus `variables`, and its output in `log_path`."""
         return ScriptProcess(await self._send_request(_Request(dict(variables), str(log_path), is_fresh)))
 
     async def _send_request(self, request: _Request) -> socket.socket:
@@ -116,7 +116,7 @@ class ForkServer:
 
 
 def _exit_after(function: Callable[[], object]) -> NoReturn:
-    """Keeps a fork from returning into its parent's code."""
+    """Runs `function` and exits the process, so that a fork never returns into its parent's code."""
     exit_code = 1
     try:
         function()
@@ -135,7 +135,7 @@ def _exit_after(function: Callable[[], object]) -> NoReturn:
 
 
 def _serve_requests(control: socket.socket, script: Script) -> None:
-    os.setsid()  # A terminal's interrupt is for the auditor alone.
+    os.setsid()  # A terminal's SIGINT must reach only the auditor.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
     while descriptors := socket.recv_fds(control, 1, 1)[1]:
@@ -151,7 +151,8 @@ def _serve_requests(control: socket.socket, script: Script) -> None:
 
 def _import_modules(modules: Sequence[str], variables: Mapping[str, str]) -> None:
     original_variables = dict(os.environ)
-    os.environ.update(variables)
+    # Otherwise a library that calls `torch.cuda.is_available()` initializes the driver, which no fork can then use.
+    os.environ.update(variables, PYTORCH_NVML_BASED_CUDA_CHECK="1")
     with warnings.catch_warnings(action="ignore"):
         for name in modules:
             with contextlib.suppress(ImportError):  # A library can list a module that it has generated.
@@ -159,7 +160,7 @@ def _import_modules(modules: Sequence[str], variables: Mapping[str, str]) -> Non
                     importlib.import_module(name)
     os.environ.clear()
     os.environ.update(original_variables)
-    gc.freeze()  # A collection in a fork would copy the pages of all these objects.
+    gc.freeze()  # A garbage collection in a fork would copy the pages of all these objects.
 
 
 def _supervise_script(channel: socket.socket, request: _Request, script: Script) -> None:
@@ -205,5 +206,5 @@ def _run_script(request: _Request, script: Script) -> None:
 
 
 def _list_interpreter_paths() -> list[str]:
-    """A virtual environment is known by its directory, since its interpreter is a link to the system's."""
+    """Returns this interpreter's names in its own directory. Resolving links would confuse virtual environments."""
     return [str(path) for path in Path(sys.executable).parent.glob("python*") if path.samefile(sys.executable)]

@@ -1,4 +1,4 @@
-"""Reads the inputs of replays from the replicas, and keeps recent models, so that few commits are applied for each."""
+"""Reads the inputs of replays from the replicas, and caches recent models, so that a replay applies few commits."""
 
 import asyncio
 
@@ -12,22 +12,24 @@ from pullpush.storage.replica_source import ReplicaSource
 from pullpush.worker.audit.replay_files import ReplayedRound, ReplayInputs
 
 _MAX_CACHED_COUNT = 4
-"""Of models, and of aggregates. Random picks are within a few rounds of the head, and most pins are."""
+"""The most cached models, and the most cached aggregates. Random picks and most pins are within a few rounds of the
+head.
+"""
 
 
 class ModelCache:
-    """The methods raise one of TRANSIENT_ERRORS if the replicas do not serve a round."""
+    """A cache of models and aggregates. Methods raise one of TRANSIENT_ERRORS if the replicas do not serve a round."""
 
     def __init__(self, source: ReplicaSource, manifest: Manifest) -> None:
         self.slicing = Slicing(manifest)
         self._source = source
         self._models: dict[AttemptId, ModelState] = {}
         self._aggregates: dict[AttemptId, list[Bytes]] = {}
-        """Both are in the order of their last use."""
+        """`_models` and `_aggregates` are ordered by last use."""
         self._lock = asyncio.Lock()
 
     async def write_inputs(self, contribution: AuditedContribution, inputs: ReplayInputs) -> ReplayedRound:
-        """Writes the model from which the contribution started, and the aggregate that includes it."""
+        """Writes the model from which `contribution` started, and its round's aggregate, to `inputs`."""
         source, header = self._source, contribution.header
         async with self._lock:
             if source.head is None or source.head.round < header.round:
@@ -39,7 +41,7 @@ class ModelCache:
                 if header.nonce not in (member.nonce for member in record.sealed):
                     raise IntegrityError(f"the record of round {header.round} does not have the audited contribution")
             except BaseException:
-                source.head = None  # The operator may have given that round up.
+                source.head = None  # The operator may have abandoned the cached head's round.
                 raise
             await asyncio.to_thread(inputs.write_model, parent.round, await self._load_model(parent.commit))
             await asyncio.to_thread(inputs.write_aggregate, record.round, await self._load_aggregate(record.commit))

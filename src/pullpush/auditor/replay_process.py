@@ -31,7 +31,7 @@ class ReplayTimeoutError(ReplayError):
 
 
 class ReplayProcess:
-    """The waits raise ReplayError."""
+    """A handle on one replay process. The `wait_` methods raise ReplayError if the script exits or times out."""
 
     def __init__(self, process: ScriptProcess, directory: Path) -> None:
         self._process = process
@@ -42,7 +42,7 @@ class ReplayProcess:
         await self._wait_for_file("ready", timeout_seconds)
 
     def send_job(self, job: ReplayJob) -> None:
-        """The job's inputs must be in the input directory."""
+        """Sends `job` to the script. The job's inputs must already be in the input directory."""
         write_message(self._directory / "job", job)
 
     async def wait_for_result(self, result_type: type[_Result], timeout_seconds: float) -> _Result:
@@ -65,7 +65,8 @@ class ReplayProcess:
                 raise ReplayTimeoutError(f"the script did not answer in {timeout_seconds:.0f} s{self._read_log_tail()}")
             started_at = time.monotonic()
             await asyncio.sleep(POLL_SECONDS)
-            waited_seconds += min(time.monotonic() - started_at, 1)  # A pause of this machine is not the script's.
+            # Time in which this machine was suspended does not count.
+            waited_seconds += min(time.monotonic() - started_at, 1)
 
     def _read_log_tail(self) -> str:
         with contextlib.suppress(OSError), (self._directory / "log").open("rb") as file:

@@ -1,4 +1,4 @@
-"""Carries out one audit, and decides whose fault a failure is. Read `Replayer._judge_job` first."""
+"""Runs one audit, and attributes a failure to the worker or to the auditor. Read `Replayer._judge_job` first."""
 
 import asyncio
 import contextlib
@@ -25,10 +25,12 @@ from pullpush.worker.audit.replay_files import ReplayedRound, ReplayInputs, Repl
 
 _BASE_TIMEOUT_SECONDS = 30.0
 _TIMEOUT_FACTOR = 10
-"""Relative to the self-test's durations. A later round can train more layers, and replays share the machine."""
+"""Multiplies the self-test's durations. A later round can train more layers, and replays share the machine."""
 _PROMPT_SECONDS = 3.0
 _PROMPT_BYTES_PER_SECOND = 50e6
-"""An audit whose state takes longer than these two allow stops keeping further audits from the auditor."""
+"""If a state takes longer than _PROMPT_SECONDS plus its size at this rate, its audit counts as stalled, and the auditor
+accepts further audits.
+"""
 _MAX_DETAIL_LENGTH = 600
 
 
@@ -38,9 +40,9 @@ class Audit:
 
     task: AuditTask
     is_stalled: bool = False
-    """Whether it only waits for its state, or for the leader to take its report."""
+    """Whether the audit only waits for the worker's state, or for the leader to accept its report."""
     seconds: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
-    """By phase. The wait for the state and that for the script's start overlap the phases before them."""
+    """The duration of each phase. The waits for the state and for the script's start overlap the earlier phases."""
 
     @contextlib.contextmanager
     def measure_phase(self, name: str) -> Iterator[None]:
@@ -54,7 +56,7 @@ class Audit:
 
 @dataclass(frozen=True)
 class Replayer:
-    """Scripts start, and inputs arrive, while other audits hold the `slots` for their replays."""
+    """Runs audits. Scripts start and inputs arrive in advance; only the replay itself holds one of the `slots`."""
 
     config: Config
     fork_server: ForkServer
@@ -68,7 +70,10 @@ class Replayer:
     """The size of the fleet in round 0."""
 
     async def run_audit(self, audit: Audit) -> AuditReport:
-        """Returns the report. `lost` is for the faults of this auditor and of the servers."""
+        """Runs `audit` and returns its report.
+
+        The outcome is `lost` after a fault of this auditor or of the servers.
+        """
         audit_id = audit.task.audit_id
         try:
             with tempfile.TemporaryDirectory(dir=self.directory, ignore_cleanup_errors=True) as directory:
@@ -105,7 +110,7 @@ class Replayer:
                 if not claims[0].is_reset:
                     prompt_seconds = _PROMPT_SECONDS + self.profile.state_size / _PROMPT_BYTES_PER_SECOND
                     with audit.measure_phase("state"):
-                        if not await self.inbox.wait_briefly(delivery, prompt_seconds):
+                        if not await self.inbox.wait_for_answer(delivery, prompt_seconds):
                             await early_start.aclose()
                             process, audit.is_stalled = None, True
                         if problem := await self.inbox.wait_for_state(delivery, self.profile.state_size):
@@ -128,10 +133,10 @@ class Replayer:
     async def _judge_job(
         self, audit: Audit, inputs: ReplayInputs, job: ReplayJob, process: ReplayProcess | None
     ) -> ReplayResult:
-        """Raises UnavailableError if the worker cannot have caused the failure.
+        """Runs `job`, and blames the worker for a failure only if a control run without the worker's state succeeds.
 
-        A failure must not happen without the worker's input. A crash must happen twice, but a timeout only once, since
-        a worker could otherwise occupy the slot for twice as long. The leader has each mismatch replayed again.
+        Raises UnavailableError otherwise. A crash must happen twice, but a timeout only once, since a worker could
+        otherwise occupy the slot for twice as long. The leader has each mismatch replayed again.
         """
         for _ in range(2):
             try:
@@ -163,7 +168,7 @@ class Replayer:
     def _start_replay(
         self, task: AuditTask, inputs: ReplayInputs, worker_count: int
     ) -> contextlib.AbstractAsyncContextManager[ReplayProcess]:
-        """A worker that started before others were added has a smaller WORLD_SIZE. No other value is honest."""
+        """Starts the script with the claimed `worker_count` if the fleet can have had that size, else the task's."""
         setup = ReplaySetup(input_directory=str(inputs.directory), manifest=self.cache.slicing.manifest)
         if not max(self.first_worker_count, task.worker + 1) <= worker_count <= task.worker_count:
             worker_count = task.worker_count
@@ -171,7 +176,7 @@ class Replayer:
 
 
 def _split_at_resets(rounds: Sequence[ReplayedRound]) -> list[tuple[ReplayedRound, ...]]:
-    """A reset can be a restart, so it gets a fresh process. Raises UnavailableError if the task has a gap."""
+    """Splits `rounds` at each reset, which can be a restart. Raises UnavailableError if a contribution is missing."""
     chains: list[tuple[ReplayedRound, ...]] = [(rounds[0],)]
     for replayed in rounds[1:]:
         if replayed.claim.is_reset:
@@ -184,7 +189,7 @@ def _split_at_resets(rounds: Sequence[ReplayedRound]) -> list[tuple[ReplayedRoun
 
 
 def _shorten_text(text: str) -> str:
-    """Keeps both ends, since a traceback ends with its cause. A worker can influence the text."""
+    """Shortens `text`, which a worker can influence. Keeps both ends, since a traceback ends with its cause."""
     text = "".join(character if character.isprintable() else " " for character in text)
     half = _MAX_DETAIL_LENGTH // 2
     return text if len(text) <= _MAX_DETAIL_LENGTH else f"{text[:half]} ... {text[-half:]}"

@@ -1,4 +1,4 @@
-"""Proves that a script replays: a continuous process records two rounds, and a fresh process repeats each."""
+"""Tests that a script replays: one process records two rounds, and a fresh process repeats each round."""
 
 import asyncio
 import contextlib
@@ -24,18 +24,18 @@ _ADVICE = (
 
 
 class ScriptProfile(NamedTuple):
-    """What the self-test has measured."""
+    """The self-test's measurements of a script."""
 
     environment: ReplayEnvironment
     group_keys: tuple[str, ...]
     state_size: int
     start_seconds: float
-    """Until a fresh interpreter has recorded its rounds, which bounds a start."""
+    """The time until a fresh interpreter had recorded its rounds, which is an upper bound on a start."""
     round_seconds: float
 
     @classmethod
     def from_recording(cls, recording: Recording, start_seconds: float) -> Self:
-        """Leaves out the recorded rounds."""
+        """Returns the profile of `recording`, without its recorded rounds."""
         return cls(
             recording.environment, recording.group_keys, recording.state_size, start_seconds, recording.round_seconds
         )
@@ -63,7 +63,7 @@ def select_tested_worker(config: Config, site: str | None) -> int:
 
 
 async def run_self_test(fork_server: ForkServer, config: Config, worker_index: int, directory: Path) -> ScriptProfile:
-    """Like `check_replay`. It leaves `fork_server` with the script's libraries imported."""
+    """Like `check_replay`, but returns the profile, and leaves `fork_server` with the script's libraries imported."""
     identity = worker_index, config.worker_count
     try:
         started_at = time.monotonic()
@@ -86,7 +86,7 @@ async def run_self_test(fork_server: ForkServer, config: Config, worker_index: i
 
 
 async def _record_rounds(fork_server: ForkServer, config: Config, worker_index: int, directory: Path) -> Recording:
-    """A replay has LOCAL_RANK 0. If workers share hosts, the recording has 1, unless this host lacks that device."""
+    """Records with LOCAL_RANK 1 if workers share hosts and this host has that device. A replay has LOCAL_RANK 0."""
 
     async def record_with_local_rank(local_rank: int) -> Recording:
         setup = ReplaySetup(input_directory=str(directory))

@@ -1,4 +1,4 @@
-"""The auditor's process: it passes the self-test, and then takes audits from the leader until the run ends."""
+"""The auditor's process, which runs the self-test and then takes audits from the leader until the run ends."""
 
 import asyncio
 import contextlib
@@ -32,13 +32,13 @@ _CALL_IDLE_SECONDS = 4.0
 _HEAD_INTERVAL_SECONDS = 2.0
 _BUSY_POLL_SECONDS = 0.5
 _MAX_BYTES_PER_VALUE = 32
-"""Room for eight float32 vectors beside those of the self-test, since a script can add parameter groups later."""
+"""Allows eight float32 vectors beyond the self-test's state, since a script can add parameter groups later."""
 
 _logger = logging.getLogger(__name__)
 
 
 def run_auditor(config: Config, name: str, script: Script) -> None:
-    """Returns when the run has ended. Call it before starting threads. The process may be killed at any moment.
+    """Runs the auditor `name` until the run ends. Call before starting threads. Safe to kill at any moment.
 
     Raises ConfigError if the script does not replay.
     """
@@ -60,7 +60,10 @@ def run_auditor(config: Config, name: str, script: Script) -> None:
 
 
 class Auditor(Service):
-    """It holds one audit more than it replays, so that the next one's start and transfers overlap a replay."""
+    """The auditor service.
+
+    It accepts one audit more than it has slots, so that starts and transfers overlap replays.
+    """
 
     def __init__(self, config: Config, name: str, fork_server: ForkServer) -> None:
         super().__init__(config, name)
@@ -80,9 +83,9 @@ class Auditor(Service):
         await self.transport.close()
 
     async def run(self) -> None:
-        """Returns when the run has ended."""
+        """Takes audits until the run has ended."""
         directory = (select_worker_state_directory(self.config) / "auditors" / self.name).absolute()
-        shutil.rmtree(directory, ignore_errors=True)  # A killed predecessor has left its inputs.
+        shutil.rmtree(directory, ignore_errors=True)  # A killed earlier process may have left its inputs.
         directory.mkdir(0o700, parents=True)
         try:
             await race(self._wait_for_final_round(), self._take_audits(directory))
@@ -171,21 +174,24 @@ class Auditor(Service):
             else:
                 level = logging.INFO if report.outcome == "match" else logging.WARNING
                 _logger.log(level, "worker %d, rounds %s: %s", task.worker, rounds, summary)
-            if report.outcome == "lost":  # A lasting fault must not use up the picks at full speed.
+            if report.outcome == "lost":  # Delay, so that a persistent fault does not consume picks at full speed.
                 audit.is_stalled = False
                 await asyncio.sleep(1)
         finally:
             del self._audits[task.audit_id]
 
     async def _send_report(self, report: AuditReport) -> bool:
-        """Returns whether the audit was still running."""
+        """Retries until the leader has `report`. Returns whether the leader still had the audit as running."""
         while True:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 return await self._call_leader(routes.REPORT_AUDIT, report)
             await asyncio.sleep(2 * RETRY_SECONDS)
 
     async def _call_leader(self, route: MessageRoute[Request, Reply], message: Request) -> Reply:
-        """Tries the last leader first. A standby answers that it is unavailable."""
+        """Calls `route` on the last known leader first, then on the others.
+
+        A standby answers that it is unavailable.
+        """
 
         async def call_coordinator(name: str) -> Reply:
             self._leader_name = ""

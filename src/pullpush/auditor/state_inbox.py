@@ -1,4 +1,4 @@
-"""Receives the states of running audits, and decides when a worker has had the time to send one."""
+"""Receives the workers' states for running audits, and decides when a state has timed out."""
 
 import asyncio
 import contextlib
@@ -26,14 +26,14 @@ class Delivery:
     path: Path
     is_done: bool = False
     problem: str | None = None
-    """Why the worker's answer is no state."""
+    """Why the worker's upload is not a usable state."""
     error: OSError | None = None
     """A failure of this machine's disk."""
     uploads: list[asyncio.Task[object]] = field(default_factory=list)
 
 
 class StateInbox:
-    """Time counts only while the leader answers, since a worker hears of a request from the leader."""
+    """Receives states. Timeouts run only while the leader answers, since workers get their requests from the leader."""
 
     def __init__(self, max_state_size: int) -> None:
         self.max_state_size = max_state_size
@@ -61,7 +61,7 @@ class StateInbox:
             for upload in delivery.uploads:
                 upload.cancel()
 
-    async def wait_briefly(self, delivery: Delivery, timeout_seconds: float) -> bool:
+    async def wait_for_answer(self, delivery: Delivery, timeout_seconds: float) -> bool:
         """Returns whether the worker has answered within `timeout_seconds`."""
         return await self._changed.wait_until(lambda: delivery.is_done, timeout_seconds)
 
@@ -78,10 +78,11 @@ class StateInbox:
         return delivery.problem if delivery.is_done else f"the worker sent no state in {timeout_seconds:.0f} s"
 
     async def receive_state(self, call: Call, host: str) -> bool:
-        """Handles STORE_STATE. A restarted worker's upload replaces its predecessor's."""
+        """Handles STORE_STATE. A restarted worker's upload replaces any unfinished earlier upload."""
         delivery = self._deliveries.get(tuple(call.arguments))
         if delivery is None or delivery.host != host:
-            call.connection.abort()  # A reply would follow the whole body, with which a worker could fill the link.
+            # A reply would be sent only after the whole body, with which a worker could saturate the link.
+            call.connection.abort()
             raise RefusedError("unknown-audit", "this auditor expects no such state from this host")
         if delivery.is_done:
             return True
@@ -101,7 +102,7 @@ class StateInbox:
 
 
 async def _store_body(call: Call, path: Path, size: int) -> OSError | None:
-    """Returns an error of the disk, and raises one of the connection, which is the worker's to repair."""
+    """Writes the body to `path`. Returns a disk error; raises a connection error, after which the worker retries."""
     for offset in range(0, size, _WRITE_SIZE):
         try:
             piece = await call.request.content.readexactly(min(_WRITE_SIZE, size - offset))

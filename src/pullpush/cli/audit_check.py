@@ -15,7 +15,7 @@ _NO_AUDITORS_MESSAGE = (
 
 
 def check_audits(config: Config, command: Sequence[str]) -> list[Finding]:
-    """Reports what a run without auditors leaves open, and whether the training command `command` replays here."""
+    """Warns if the run has no auditors, and checks that a round of `command` replays exactly on this host."""
     try:
         check_auditors(config)
     except ConfigError as error:
@@ -24,7 +24,7 @@ def check_audits(config: Config, command: Sequence[str]) -> list[Finding]:
     if not command:
         message = "the script was not replayed; give the training command after `--` on a host that has its data"
         return findings or [Finding("warning", "audits", message)]
-    from pullpush.auditor.self_test import check_replay  # It needs torch, which a server host may lack.
+    from pullpush.auditor.self_test import check_replay  # Imports torch, which a server host may lack.
 
     os.environ.update(get_thread_environment(config, None))
     try:

@@ -30,18 +30,22 @@ HostLists = list[str] | None
 
 def init(
     cluster_file: ClusterFilePath,
-    command: Annotated[list[str] | None, typer.Argument(metavar="[-- COMMAND...]", help="Gives the model.")] = None,
+    command: Annotated[list[str] | None, typer.Argument(metavar="[-- COMMAND...]", help="Training command.")] = None,
     servers: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's server hosts.")] = None,
     workers: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's worker hosts.")] = None,
     spares: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's spare worker hosts.")] = None,
-    auditors: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's auditor hosts.")] = None,
-    workers_per_host: Annotated[int | None, typer.Option(min=1, max=MAX_WORKER_COUNT, help="By default 1.")] = None,
-    first_port: Annotated[int | None, typer.Option(min=1, max=65000, help="On each host; by default 7400.")] = None,
+    auditors: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="Best with the SITE `all`.")] = None,
+    workers_per_host: Annotated[
+        int | None, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Workers per host; default 1.")
+    ] = None,
+    first_port: Annotated[
+        int | None, typer.Option(min=1, max=65000, help="Each host's first port; default 7400.")
+    ] = None,
     rounds: Annotated[int | None, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")] = None,
-    local_steps: Annotated[int | None, typer.Option(min=1, max=10**9, help="By default 500.")] = None,
+    local_steps: Annotated[int | None, typer.Option(min=1, max=10**9, help="Steps per round; default 500.")] = None,
     quorum: Quorum = None,
     rule: RuleOption = None,
-    seed: Annotated[int | None, typer.Option(min=0, max=2**32 - 1, help="Of the data order; by default 0.")] = None,
+    seed: Annotated[int | None, typer.Option(min=0, max=2**32 - 1, help="Data order seed; default 0.")] = None,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
     batch_norm_start: BatchNormStart = None,
@@ -53,7 +57,14 @@ def init(
     ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Write a cluster file, the initial model and a bundle per host. After editing the file, run it again."""
+    """Write a cluster file, the initial model and a bundle per host. After editing the file, run it again.
+
+    The training command runs up to its `pullpush.Worker` call, and gives the model of round 0. With `--initial-model`
+    too, it supplies what the file lacks after a change of the classes: a layer with more rows keeps the file's as its
+    first, and a layer with fewer rows or a missing output layer comes from the script. Any other difference is refused.
+
+    For a started run, it submits the edited file to the leader. It refuses to replace another run's files.
+    """
     from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, list_obsolete_bundles, write_bundles
     from pullpush.launcher.deploy.cluster_plan import ClusterPlan
     from pullpush.launcher.deploy.file_submission import submit_cluster_file
@@ -125,17 +136,21 @@ def init(
 
 def check(
     cluster_file: ClusterFilePath,
-    command: Annotated[list[str] | None, typer.Argument(metavar="[-- COMMAND...]", help="Is replayed.")] = None,
+    command: Annotated[list[str] | None, typer.Argument(metavar="[-- COMMAND...]", help="Script to replay.")] = None,
     offline: Annotated[bool, typer.Option("--offline", help="Check only what needs no server.")] = False,
     wait_seconds: Annotated[int, typer.Option(min=0, help="How long to wait for servers that are starting.")] = 0,
     as_json: AsJson = False,
 ) -> None:
-    """Check placement, certificates, links, disk space and that the script replays. Exits with 1 for an error."""
+    """Check placement, certificates, links, disk space and that the script replays. Exits with 1 for an error.
+
+    It also checks the initial model and the deadline. It does not connect to workers, and its link probes compete with
+    a live run.
+    """
     from pullpush.cli.audit_check import check_audits
     from pullpush.launcher.deploy.preflight import run_checks, run_offline_checks
 
     config = Config.load(cluster_file)
-    audit_findings = check_audits(config, command or [])  # It forks, so it precedes the client's threads.
+    audit_findings = check_audits(config, command or [])  # Forks, so it must run before the client starts threads.
     findings = (run_offline_checks(config) if offline else run_checks(config, wait_seconds)) + audit_findings
     has_error = any(finding.level == "error" for finding in findings)
     text = "\n".join(f"{finding.level:<8} {finding.topic:<13} {finding.message}" for finding in findings)
@@ -157,7 +172,12 @@ def workers(
     allow_early_exit: AllowEarlyExit = False,
     step_timeout_seconds: StepTimeoutSeconds = None,
 ) -> None:
-    """Run this host's workers until the run ends. One that dies or hangs is restarted."""
+    """Run this host's workers until the run ends. One that dies or hangs is restarted.
+
+    A spare waits here until it is given a worker index. Workers that an edit adds to this host start by themselves. A
+    drained or revoked worker ends with `RunFailedError`, and is not restarted. After the deadline, the exit code is 7
+    if a leader confirms that the run is unfinished, and otherwise 3.
+    """
     from pullpush.launcher.deploy.host import run_workers
     from pullpush.launcher.script_monitor import ScriptPolicy
 

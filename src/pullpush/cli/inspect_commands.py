@@ -67,13 +67,17 @@ def export(
     output: Annotated[
         str, typer.Option("--output", "-o", metavar="PATH|URL", help="The file to write.")
     ] = "model.safetensors",
-    round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the head.")] = None,
+    round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the newest.")] = None,
     best: Annotated[bool, typer.Option("--best", help="The round with the best evaluation.")] = False,
     average: Annotated[int | None, typer.Option(min=1, help="The mean of this many models, up to that round.")] = None,
     overwrite: Overwrite = False,
     as_json: AsJson = False,
 ) -> None:
-    """Write a committed model as safetensors, after checking its hash. Without --round, the gate must accept it."""
+    """Write a committed model as safetensors, after checking its hash. Without --round, the gate must accept it.
+
+    Without `--overwrite`, it replaces only an unchanged export of the same run that is not newer. The gate does not
+    evaluate the result of `--average`.
+    """
     from pullpush.inspection.promotion import Gate
     from pullpush.storage.remote_files import parse_location
 
@@ -88,7 +92,7 @@ def export(
             record = client.export_average(location, average, round_number, overwrite=overwrite)
         else:
             record = client.export(location, round_number, overwrite=overwrite)
-    if average:  # It is no committed model, so it has no model hash.
+    if average:  # An average is not a committed model, so it has no model hash.
         first = record.round + 1 - average
         fields = {"first_round": first, "round": record.round, "path": str(location)}
         return print_result(as_json, fields, f"Exported the mean of rounds {first} to {record.round} to {location}")
@@ -98,11 +102,14 @@ def export(
 def verify(
     run: RunLocation = CLUSTER_FILE_NAME,
     last_round: Annotated[
-        int | None, typer.Option(min=0, help="Where the rounds must end. An archive without an index gets one.")
+        int | None, typer.Option(min=0, help="The expected last round. Completes an archive without an index.")
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Replay every round, and check the chain, the quorum, the stored files and the model hashes."""
+    """Replay every round, and check the chain, the quorum, the stored files and the model hashes.
+
+    It exits with 5 at the first defect.
+    """
     from rich.console import Console
     from rich.progress import track
 
@@ -125,14 +132,21 @@ def verify(
 
 def archive(
     run: RunLocation,
-    directory: Annotated[str, typer.Argument(metavar="DIRECTORY|URL", help="A new one, or an earlier archive.")],
+    directory: Annotated[str, typer.Argument(metavar="DIRECTORY|URL", help="A new or an existing archive.")],
     follow: Annotated[bool, typer.Option("--follow", "-f", help="Copy each new round until the run ends.")] = False,
     keep_rounds: Annotated[
         int | None, typer.Option(min=1, help="Delete verified rounds from the replicas, except this many at the end.")
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Copy every committed round to a directory or a URL, from which it can be read with no server up."""
+    """Copy every committed round to a directory or a URL, from which it can be read with no server up.
+
+    Repeat it to add new rounds, to repair damaged files, or after an interruption. `--follow` waits through outages,
+    and after its first pass the archive is valid whenever you interrupt it.
+
+    With `--keep-rounds`, the archive has the only copy of the deleted rounds. The replicas keep round 0, every record,
+    and what restarts and audits need. `check` still estimates the disk space for every round.
+    """
     from pullpush.inspection.promotion import Gate
     from pullpush.storage.remote_files import parse_location
 
@@ -173,7 +187,10 @@ def drain(
     undo: Annotated[bool, typer.Option("--undo", help="Admit these drained workers again.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Take these workers out of use. A default quorum falls with them, and no spare replaces them."""
+    """Stop using these workers. A default quorum is lowered to match, and no spare replaces them.
+
+    After `--undo`, start `workers` on their hosts if it has exited.
+    """
     with _open_run(run) as (client, _):
         indices = client.drain(*_parse_targets(workers), undo=undo)
         quorum = client.get_membership().quorum
@@ -199,7 +216,7 @@ def resume(
     run: RunPath = _DEFAULT_RUN,
     as_json: AsJson = False,
 ) -> None:
-    """Go on without replicas that are lost for good. Any later round that only they hold is given up."""
+    """Continue without replicas that are permanently lost. Any later round that only they hold is discarded."""
     with _open_run(run) as (client, _):
         client.resume(round_number)
     print_result(as_json, {"round": round_number}, f"The run resumes from round {round_number}")
@@ -211,7 +228,10 @@ def report(
     overwrite: Overwrite = False,
     as_json: AsJson = False,
 ) -> None:
-    """Write one self-contained HTML page about the run so far."""
+    """Write one self-contained HTML page about the run so far.
+
+    Without `--overwrite`, it replaces only a report of the same run.
+    """
     from pullpush.inspection.report import write_report
 
     with _open_run(run) as (client, files), _explain_write_errors(output):

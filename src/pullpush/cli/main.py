@@ -24,6 +24,7 @@ app = typer.Typer(
     help="Local SGD with pull-push consensus, robust aggregation and replicated, ordered commits.",
     no_args_is_help=True,
     add_completion=False,
+    rich_markup_mode="markdown",
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"]},
 )
@@ -67,8 +68,8 @@ def _read_common_options(
 
 
 def _exit_on_signal(number: int, _: object) -> None:
-    # If SystemExit is swallowed or unwinding stalls, the timer ends this process, and with it its children. The alarm
-    # does so if the timer cannot run either. journal/launcher-processes.md.
+    # If SystemExit is swallowed or unwinding stalls, the timer ends this process and thereby its children. SIGALRM ends
+    # the process if the timer cannot run either. journal/launcher-processes.md.
     signal.alarm(_EXIT_TIMEOUT_SECONDS + 2)
     timer = threading.Timer(_EXIT_TIMEOUT_SECONDS, os._exit, [128 + number])
     timer.daemon = True
@@ -80,7 +81,7 @@ def _exit_on_signal(number: int, _: object) -> None:
 def main() -> None:
     """Runs a command. An expected failure prints its cause, with no traceback."""
     signal.signal(signal.SIGTERM, _exit_on_signal)
-    atexit.register(gc.freeze)  # The last collection, over all imported modules, is a fifth of a short command's time.
+    atexit.register(gc.freeze)  # The final garbage collection would take a fifth of a short command's time.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="surrogateescape")  # A path need not be UTF-8.
     try:

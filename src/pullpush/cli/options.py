@@ -24,7 +24,10 @@ def _download_model(location: str) -> Path:
 
 
 def _find_cluster_file(path: Path) -> Path:
-    """A path that does not exist yet, as for `init`, names a directory unless it has a suffix."""
+    """Returns `path`, or the cluster file in it.
+
+    A missing `path`, as for `init`, is a directory unless it has a suffix.
+    """
     is_directory = path.is_dir() or not (path.suffix or path.exists())
     return path / CLUSTER_FILE_NAME if is_directory else path
 
@@ -39,10 +42,10 @@ ClusterFilePath = Annotated[
     ),
 ]
 Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The training command.")]
-Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
+Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions needed per round (Q). By default up to 2/3.")]
 FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
 InitialModel = Annotated[
-    Path | None, typer.Option(metavar="PATH|URL", parser=_download_model, help="A model file to start from.")
+    Path | None, typer.Option(metavar="PATH|URL", parser=_download_model, help="A safetensors or torch.save file.")
 ]
 BatchNormStart = Annotated[
     Literal["keep", "reset"] | None,
@@ -51,7 +54,7 @@ BatchNormStart = Annotated[
     ),
 ]
 Resume = Annotated[
-    bool, typer.Option("--resume", help="Go on with an existing run, whatever initial model the script now gives.")
+    bool, typer.Option("--resume", help="Continue an existing run, whatever initial model the script now gives.")
 ]
 AllowEarlyExit = Annotated[
     bool, typer.Option("--allow-early-exit", help="Accept a script that exits with 0 before the final model.")
@@ -69,7 +72,9 @@ Settings = Annotated[
     list[str] | None,
     typer.Option("--set", metavar="KEY=VALUE", help="Any key of the cluster file, such as algorithm.push=0.1."),
 ]
-RuleOption = Annotated[Rule | None, typer.Option(help="By default spectral, or audited if there are auditors.")]
+RuleOption = Annotated[
+    Rule | None, typer.Option(help="Aggregation rule. By default audited with auditors, else spectral.")
+]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 

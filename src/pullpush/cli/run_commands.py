@@ -1,4 +1,4 @@
-"""The commands that carry a run to its end: `demo`, `run` and `wait`. Each imports what it needs, to start quickly."""
+"""The commands that follow a run to its end. Each imports what it needs, to start quickly."""
 
 import contextlib
 import math
@@ -37,20 +37,20 @@ def _refuse_nan(value: float | None) -> float | None:
 
 
 Workers = Annotated[int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Worker processes.")]
-Spares = Annotated[int | None, typer.Option(min=0, max=MAX_WORKER_COUNT, help="For convicted or failed workers.")]
+Spares = Annotated[int | None, typer.Option(min=0, max=MAX_WORKER_COUNT, help="Replacements for lost workers.")]
 Auditors = Annotated[int | None, typer.Option(min=0, max=256, help="Processes that replay the workers' rounds.")]
-Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggregator.")]
+Sites = Annotated[int | None, typer.Option(min=1, help="Groups of workers, each with an aggregator. At most 26.")]
 Rounds = Annotated[int, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")]
 LocalSteps = Annotated[int, typer.Option(min=1, max=10**9, help="Optimizer steps per round (H).")]
-Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="Of the data order and the demo's task.")]
-UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="By default etcd if it is on PATH.")]
+Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="Seeds the data order and the demo's task.")]
+UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="Commit log. By default etcd if on PATH.")]
 OutputDirectory = Annotated[Path | None, create_path_option("By default a new or unfinished run in runs/.")]
 
-Evaluator = Annotated[str | None, typer.Option(metavar="COMMAND", help="Runs beside the run, for the promotion gate.")]
-MinAccuracy = Annotated[float | None, typer.Option(min=0, max=1, callback=_refuse_nan, help="The gate's floor.")]
+Evaluator = Annotated[str | None, typer.Option(metavar="COMMAND", help="Evaluation script for the promotion gate.")]
+MinAccuracy = Annotated[float | None, typer.Option(min=0, max=1, callback=_refuse_nan, help="Reject a lower accuracy.")]
 BaselineModel = Annotated[Path | None, create_path_option("A safetensors file that the gate compares the model with.")]
 PauseSeconds = Annotated[
-    float | None, typer.Option(min=0, max=1e7, callback=_refuse_nan, help="The total of the script's planned pauses.")
+    float | None, typer.Option(min=0, max=1e7, callback=_refuse_nan, help="Total of one worker's planned pauses.")
 ]
 
 _DEMO_SITE_COUNT = 4
@@ -69,7 +69,13 @@ def demo(
         str, typer.Option(help="mlp, cnn, resnet, mixture, long-tail, minority, site-class or missing-class.")
     ] = "mlp",
     byzantine: Annotated[float, typer.Option(min=0, max=1, help="The fraction of workers that attack.")] = 0.0,
-    attack: Annotated[str, typer.Option(help="sign-flip, scale, noise, label-flip and others.")] = "sign-flip",
+    attack: Annotated[
+        str,
+        typer.Option(
+            help="sign-flip, scale, flip-update, scale-update, noise, shrink, on-off, label-flip or "
+            "targeted-label-flip."
+        ),
+    ] = "sign-flip",
     seed: Seed = 0,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
@@ -79,7 +85,12 @@ def demo(
     output_directory: OutputDirectory = None,
     as_json: AsJson = False,
 ) -> None:
-    """Train a built-in task on a local cluster of real processes, with stragglers and optional attackers."""
+    """Train a built-in task on a local cluster of real processes, with stragglers and optional attackers.
+
+    With attackers, it starts an auditor for every 25 workers, but at least two, and a spare for each attacker. With
+    `--auditors 0`, another `--rule`, or so many attackers that their convictions would pause the run, only the rule
+    filters them.
+    """
     from pullpush.demo.run import run_demo
     from pullpush.launcher.local.local_options import LocalOptions
     from pullpush.launcher.overrides import parse_overrides
@@ -102,7 +113,7 @@ def demo(
         finish_by=finish_by,
         use_etcd=etcd,
         output_directory=output_directory,
-        gate={"mode": "off"},  # The demo also shows how an attack ruins a model.
+        gate={"mode": "off"},  # The demo must export a model even if an attack has ruined it.
     )
     summary, directory = run_demo(options, task, byzantine, attack)
     _print_summary(summary, directory, as_json)
@@ -134,7 +145,15 @@ def run(
     step_timeout_seconds: StepTimeoutSeconds = None,
     as_json: AsJson = False,
 ) -> None:
-    """Train with your script on a local cluster: one copy per worker, with RANK and WORLD_SIZE set."""
+    """Train with your script on a local cluster: one copy per worker, with RANK and WORLD_SIZE set.
+
+    Servers and workers run on loopback with mutual TLS and fsync, and are restarted if they die. The output directory
+    gets the model, the summary, the logs and every committed round.
+
+    Repeating the command resumes its run, in which only `--quorum`, `--finish-by`, `--pause-seconds` and the gate's
+    options may change. Once that run has finished or its deadline has passed, the command starts a new one, unless
+    `--output-directory` names the old one. It refuses to resume if committed rounds are missing from the disk.
+    """
     from pullpush.launcher.evaluator_process import parse_evaluator_command
     from pullpush.launcher.local.local_options import LocalOptions
     from pullpush.launcher.local.script_run import run_script
@@ -185,7 +204,11 @@ def compare(
     evaluator: Evaluator = None,
     as_json: AsJson = False,
 ) -> None:
-    """Show what local steps cost your script: train it as `run` does, and with gradients averaged at every step."""
+    """Show what local steps cost your script: train it as `run` does, and with gradients averaged at every step.
+
+    Both runs have the same initial model and batches, and `--evaluator` measures each. The second keeps your learning
+    rate, and its BatchNorm and gradient clipping stay per worker, so a tuned synchronous run can do better.
+    """
     from pullpush.launcher.evaluator_process import parse_evaluator_command
     from pullpush.launcher.local.comparison import compare_script, format_comparison
     from pullpush.launcher.local.local_options import LocalOptions
@@ -217,7 +240,10 @@ def wait(
     tensorboard: Annotated[Path | None, create_path_option("A directory for the training metrics.")] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Follow a deployed run to its end, and write the model and the summary beside the cluster file."""
+    """Follow a deployed run to its end, and write the model and the summary beside the cluster file.
+
+    Stopping it does not affect the run. It waits for stopped servers, and refuses to replace another run's files.
+    """
     from pullpush.launcher.deploy.wait import wait_for_run
     from pullpush.launcher.evaluator_process import parse_evaluator_command
 
@@ -252,6 +278,6 @@ def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> N
     print_result(as_json, summary | {"output_directory": str(directory)}, "\n".join(lines))
     for warning in summary["warnings"]:
         print(f"Warning: {warning}", file=sys.stderr)
-    if summary["degradations"] and not summary["is_final"]:  # Otherwise they are the error's message.
+    if summary["degradations"] and not summary["is_final"]:  # For a final model, `check_run_outcome` raises them.
         print(f"Warning: {'; '.join(summary['degradations'])}", file=sys.stderr)
     check_run_outcome(summary, directory)

@@ -32,7 +32,7 @@ def _create_path_argument(metavar: str, help_text: str) -> Any:
 
 @contextlib.contextmanager
 def _show_progress(database_name: str) -> Iterator["Progress"]:
-    """Also turns an SQLite error, as for a full disk, into one that names `database_name`."""
+    """Yields a progress display. Converts an SQLite error, as for a full disk, into one that names `database_name`."""
     import sqlite3
 
     from rich.progress import MofNCompleteColumn, Progress
@@ -64,7 +64,11 @@ def index(
     offline: Annotated[bool, typer.Option("--offline", help="Only update INDEX_FILE, with no server.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Hash all samples, assign each to a random worker, and give the servers that index for `shuffle`."""
+    """Hash all samples, assign each to a random worker, and give the servers that index for `shuffle`.
+
+    It follows symbolic links. It skips hidden names, `Thumbs.db`, `desktop.ini`, `__MACOSX` and files outside a class
+    directory, and refuses a file over 64 MiB.
+    """
     from pullpush.shuffle.publication import index_samples
 
     if math.isnan(max_missing):
@@ -106,8 +110,8 @@ def shuffle(
     source_directory: Annotated[Path, _create_path_argument("SOURCE", "This host's samples, as CLASS/FILE.")],
     output_directory: Annotated[Path, _create_path_argument("OUTPUT", "Gets a directory for each worker index.")],
     host: Host = None,
-    link_megabits: Annotated[float, typer.Option(min=0.001, help="Mbit/s of all hosts, from site to site.")] = 1000,
-    timeout_seconds: Annotated[int, typer.Option(min=1, max=10**9, help="Give up after no progress.")] = 600,
+    link_megabits: Annotated[float, typer.Option(min=0.001, help="The rate of a link between two sites.")] = 1000,
+    timeout_seconds: Annotated[int, typer.Option(min=1, max=10**9, help="Longest wait for progress.")] = 600,
     finish_by: FinishBy = None,
     from_copy: Annotated[
         bool, typer.Option("--from-copy", help="SOURCE is the operator's copy, as for an auditor or a spare.")
@@ -117,7 +121,14 @@ def shuffle(
     ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Exchange samples with the other hosts, so that OUTPUT/<worker index> has a random, equal share of all."""
+    """Exchange samples with the other hosts, so that each worker's directory has a random, equal share of all.
+
+    It exits once all hosts have finished. Each shard has every class directory, with files named `HASH-NAME`, and is
+    named `INDEX.partial` until it is final. A shard that lacks samples keeps its full weight.
+
+    `--link-megabits` limits what one site's hosts together fetch from each site, their own included. Lower it on slower
+    links, since a batch times out after 60 s.
+    """
     import asyncio
 
     from pullpush.concurrency import create_event_loop

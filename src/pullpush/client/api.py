@@ -54,10 +54,10 @@ _logger = logging.getLogger(__name__)
 class Client:
     """A blocking reader of a live run (give its cluster file) or of an archive (give its directory or URL).
 
-    A run on one host whose replicas are all stopped is read from their directories, which state a head only if it
-    is final. A read that cannot be answered correctly within `timeout_seconds` raises UnavailableError. A record that
-    no parent chain connects with those that this client has read before raises IntegrityError. Use a client from one
-    thread at a time.
+    The head is the newest committed round. If all replicas of a run on one host are stopped, the client reads their
+    directories, whose last round counts as the head only if it is final. A read that cannot be answered correctly
+    within `timeout_seconds` raises UnavailableError. A record that is not on the same parent chain as the records read
+    before raises IntegrityError. Use a client from one thread at a time.
     """
 
     def __init__(self, path: str | PathLike[str] | RemoteLocation | Config, *, timeout_seconds: float = 30) -> None:
@@ -77,15 +77,18 @@ class Client:
 
     @property
     def path(self) -> Path:
-        """The cluster file or the archive. For an archive at a URL, a temporary copy of it without the rounds."""
+        """The path of the cluster file or the archive.
+
+        For a URL, a temporary copy of the archive without its rounds.
+        """
         return self._reader.path
 
     def find_external_source(self) -> str | None:
-        """Returns what `verify` reads if the given directory does not store the rounds: "servers", or a directory."""
+        """Returns where `verify` reads the rounds ("servers" or a directory), or None if `path` itself stores them."""
         return find_external_source(self._reader)
 
     def get_used_archive(self) -> str | None:
-        """Returns the archive from which this client has read a round that the replicas have deleted, if it has."""
+        """Returns the archive from which this client has read rounds that the replicas have deleted, or None."""
         return self._reader.deleted.used_archive
 
     def close(self) -> None:
@@ -97,7 +100,10 @@ class Client:
         return self._reader.get_head()
 
     def find_last_committed(self) -> tuple[Record, bool]:
-        """Returns the head, or the last round of a stopped run's directories, and whether that is known as the head."""
+        """Returns the last record that is certainly committed, and whether it is known to be the head.
+
+        The flag is False if the record comes from the directories of a stopped, unfinished run.
+        """
         record, head_error = self._reader.find_last_committed()
         return record, head_error is None
 
@@ -106,7 +112,7 @@ class Client:
         return self._reader.get_committed_records(first)
 
     def get_manifest(self) -> Manifest:
-        """Returns what round 0 fixed: the tensors and the settings."""
+        """Returns the manifest of round 0, which fixes the run's tensors and settings."""
         manifest = self.get_records(0, 0)[0].manifest
         assert manifest is not None
         return manifest
@@ -125,7 +131,8 @@ class Client:
     ) -> Record:
         """Writes a round's model as a safetensors file, which may be at a URL, and returns its record.
 
-        Without `overwrite`, raises ConfigError if `path` holds anything but this run's export of this or a prior round.
+        Without `overwrite`, raises ConfigError if `path` exists and is not this run's export of the same or an earlier
+        round.
         """
         location = parse_location(path)
         record = self._load_round(round_number)
@@ -143,9 +150,9 @@ class Client:
         *,
         overwrite: bool = False,
     ) -> Record:
-        """Writes the mean of the `round_count` models up to `last_round`, by default the head, and returns its record.
+        """Writes the mean of the `round_count` models up to `last_round`, and returns the record of `last_round`.
 
-        Without `overwrite`, raises ConfigError if `path` exists.
+        `last_round` is by default the head. Without `overwrite`, raises ConfigError if `path` exists.
         """
         location = parse_location(path)
         last = self._load_round(last_round)
@@ -164,7 +171,7 @@ class Client:
         return last
 
     def _load_round(self, round_number: int | None) -> Record:
-        """The last round of a directory is a default only if it is final, or the directory is a complete archive."""
+        """Loads a round's model. For a directory, None requires a final last round or a complete archive."""
         record = self._models.load_round(round_number)
         if round_number is None and not self.config and not record.commit.is_final:
             store = self._reader.stores[0]
@@ -196,7 +203,7 @@ class Client:
                     continue
                 if head.commit.is_final or not self.config:
                     return
-            if failure:  # Only now, because a round may have committed just before the failure.
+            if failure:  # Raised one pass later, since a round may have committed just before the failure.
                 raise RunFailedError(f"the run failed: {failure}")
             if time.monotonic() > checked_at + _FAILURE_POLL_SECONDS:
                 failure = self.get_failure()
@@ -206,10 +213,10 @@ class Client:
     def verify(self, last_round: int | None = None) -> Iterator[Record]:
         """Replays the whole run and yields each record once it is checked. Raises IntegrityError at the first defect.
 
-        Checks the hash chain, the quorum, that the stored aggregates and snapshots reproduce every model hash, and
-        that an archive was copied completely or a run passes `check_copies`. If the given directory stores rounds, only
-        its own files count. `last_round` is where the rounds must end. An unfinished archive without an index needs it
-        once, and gets one.
+        Checks the hash chain, the quorum, that the stored aggregates and snapshots reproduce every model hash, and that
+        an archive was copied completely or a run passes `check_copies`. If the given directory stores rounds, only its
+        own files count. `last_round` is the expected number of the last round. It is required for an unfinished archive
+        without an index file, and `verify` then writes that file.
         """
         from pullpush.storage.verification import verify_rounds
 
@@ -232,15 +239,15 @@ class Client:
             self.check_copies()
 
     def check_copies(self) -> None:
-        """Waits until every round is on a majority of the replicas, which a new replica reaches after it votes.
+        """Waits until a majority of the replicas stores every round. A new replica votes before it has them all.
 
-        Raises UnavailableError after `timeout_seconds`, and IntegrityError at once if no replica has some round.
+        Raises UnavailableError after `timeout_seconds`, and IntegrityError at once if some round is on no replica.
         """
         if self.config:
             check_copies(self._reader, self._models.get_state().slicing)
 
     def wait_for_copies(self, poll: Callable[[], object] = lambda: None) -> None:
-        """Repeats `check_copies` and `poll` until the first passes, and logs what it waits for."""
+        """Repeats `check_copies` until it passes. After each failure, logs the cause and calls `poll`."""
         while True:
             try:
                 return self.check_copies()
@@ -263,13 +270,14 @@ class Client:
         With `follow`, it waits through outages and copies each later round. It then calls `wait_for_evaluations` with
         the final record before the last copy, or raises RunFailedError once a failed run is copied.
 
-        With `keep_rounds`, the replicas delete the rounds that the copy has verified, except at least that many at the
-        end. It bounds their disks' use. It is off since the copy then holds the only files: see journal/retention.md.
+        With `keep_rounds`, the replicas delete the rounds that are verified in the archive, except at least the last
+        `keep_rounds`. Set it to bound their disk use. It is off by default since the archive then holds the only copy:
+        see journal/retention.md.
         """
         if keep_rounds is not None and (operator.index(keep_rounds) < 1 or not self.config):
             raise ConfigError(f"keep_rounds must be at least 1, and needs a run's cluster file; got {keep_rounds}")
         location = parse_location(directory)
-        if not (follow and self.config):  # Before a directory is created.
+        if not (follow and self.config):  # Fails before the destination is created.
             record, _ = self._reader.find_last_committed()
             if not self.config:
                 check_archive_end(self._reader.stores[0], record)
@@ -278,25 +286,26 @@ class Client:
             return archiver.follow_run(wait_for_evaluations) if follow and self.config else archiver.copy_once()
 
     def get_revocations(self) -> set[str | int]:
-        """Returns the revoked hosts that this machine's files and the replicas that answer hold, in a record or not.
+        """Returns the revoked hosts, from this machine's files and from the replicas that answer.
 
-        An integer is a worker index that a release up to 0.2.3 has revoked.
+        The result includes revocations that are in no record yet. An integer is a worker index that a release up to
+        0.2.3 has revoked.
         """
         return read_run_revocations(self._reader)[0]
 
     def get_revoked_workers(self) -> set[int]:
-        """Returns the indices whose host in the newest record is in `get_revocations`."""
+        """Returns the worker indices that the newest record assigns to a revoked host."""
         revocations, roster = read_run_revocations(self._reader)
         if roster := roster or (Roster.from_config(self.config) if self.config else None):
             return set(roster.find_revoked_indices(revocations))
         return {index for index in revocations if isinstance(index, int)}
 
     def read_evaluation_lines(self) -> list[bytes] | None:
-        """Returns the lines of evaluations.jsonl, here and on the replicas, or None if no evaluator has started."""
+        """Returns the local and the replicas' lines of evaluations.jsonl, or None if no evaluator has started."""
         return read_evaluation_lines(self._reader)
 
     def publish_evaluation_lines(self, lines: list[bytes]) -> None:
-        """Adds `lines` on a majority of the replicas, unless the run is read from its directories."""
+        """Appends `lines` to evaluations.jsonl on a majority of the replicas. Does nothing if read from directories."""
         publish_evaluation_lines(self._reader, lines)
 
     def get_timings(self) -> list[RoundTimings]:
@@ -305,17 +314,17 @@ class Client:
         return self._reader.get_timings()
 
     def get_status(self) -> RunStatus:
-        """Returns the leader's view. Raises UnavailableError at once if no coordinator leads."""
+        """Returns the run's status from the leader. Raises UnavailableError at once if no coordinator leads."""
         return self._reader.run_coroutine(call_leader(self._reader.get_transport(), routes.RUN_STATUS, None))
 
     def get_failure(self) -> str | None:
-        """Returns why the run has failed, if it has: from the leader, or without one from the launcher's record."""
+        """Returns why the run has failed, or None. Asks the leader, and otherwise reads the launcher's failure file."""
         with contextlib.suppress(UnavailableError):
             status = self.get_status()
             return status.reason if status.state == "failed" else None
         if not (config := self.config) or not read_failure_file(config):
             return None
-        with contextlib.suppress(UnavailableError):  # A head after the failure removes the file.
+        with contextlib.suppress(UnavailableError):  # Removes the file if a round has committed since.
             self._reader.run_coroutine(self._reader.read_last_committed(None))
         return read_failure_file(config, are_servers_running=any(self.get_replica_statuses().values()))
 
@@ -326,21 +335,22 @@ class Client:
         return {name: view.statuses.get(name) for name in (*listed_names, *sorted(view.replica_sets.names))}
 
     def resume(self, round_number: int) -> None:
-        """Makes the replicas that answer go on from `round_number`, without waiting for the others any longer.
+        """Makes the replicas that answer continue from `round_number`, without waiting for the other replicas.
 
-        Any later round that only the others hold is given up. Raises ConfigError unless `round_number` is the newest
-        round of those that answer, or 0 if they hold none.
+        Any later round that only the other replicas hold is discarded. Raises ConfigError unless `round_number` is the
+        newest round of the replicas that answer, or 0 if they hold none.
         """
         resume_replicas(self._reader, round_number)
 
     def get_membership(self) -> Membership:
-        """Returns the workers, the quorum and the servers in force, which can be newer than those of the head."""
+        """Returns the current workers, quorum and servers, which can be newer than the head's."""
         return self._reader.run_read(lambda _: read_membership(self._reader.get_transport()), refresh=False)
 
     def change_membership(self, change: Callable[[Membership], Membership]) -> Membership:
         """Commits `change(membership)` by compare-and-swap, and returns the result. `change` must be idempotent.
 
-        Raises ConfigError, and changes nothing, if the result is invalid. After UnavailableError it may take effect.
+        Raises ConfigError, and changes nothing, if the result is invalid. After UnavailableError the change may still
+        take effect.
         """
         transport = self._reader.get_transport()
         try:
@@ -349,16 +359,17 @@ class Client:
             raise ConfigError(error.detail) from None
 
     def retry(self) -> bool:
-        """Clears the run's failure, so that its workers can try the round again. Returns False if it had none."""
+        """Clears the run's failure, so that its workers can try the round again. Returns whether the run had failed."""
         transport = self._reader.get_transport()
         was_failed = self._reader.run_read(lambda _: call_leader(transport, routes.RETRY, None), refresh=False)
         remove_failure_file(transport.config.path.parent)
         return was_failed
 
     def revoke(self, *targets: int | str) -> dict[str, list[int]]:
-        """Refuses hosts for the rest of the run, and returns their indices. Give each by its name or by an index.
+        """Revokes hosts for the rest of the run, and returns the worker indices of each host.
 
-        Raises ConfigError, and revokes none, if one is unknown or fewer workers than the quorum would remain.
+        A target is a host's name or one of its worker indices. Raises ConfigError, and revokes nothing, if a target is
+        unknown or fewer workers than the quorum would remain.
         """
         transport = self._reader.get_transport()
         roster = roster_changes.get_roster(self.get_membership())
@@ -372,7 +383,7 @@ class Client:
         return {host: roster.host_indices.get(host, []) for host in sorted(hosts)}
 
     def pardon(self, *indices: int) -> None:
-        """Withdraws the convictions of worker indices. Raises ConfigError, and pardons none, if one has none."""
+        """Withdraws the convictions of `indices`. Raises ConfigError, and pardons none, if any is not convicted."""
         transport, workers = self._reader.get_transport(), set(map(operator.index, indices))
         try:
             self._reader.run_read(lambda _: call_leader(transport, routes.PARDON, workers), refresh=False)
@@ -380,9 +391,10 @@ class Client:
             raise ConfigError(error.detail) from None
 
     def drain(self, *targets: int | str, undo: bool = False) -> list[int]:
-        """Takes worker indices, or all those of a host, out of use and out of the default quorum. Returns them.
+        """Excludes workers from the run and from the default quorum, and returns their indices.
 
-        Raises ConfigError, and drains none, if one is unknown or the run would lose its quorum.
+        A target is a worker index or a host's name. `undo` readmits the targets. Raises ConfigError, and drains
+        nothing, if a target is unknown or the run would lose its quorum.
         """
         algorithm = self._reader.get_transport().config.algorithm
         indices: set[int] = set()

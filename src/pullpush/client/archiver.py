@@ -28,7 +28,7 @@ if TYPE_CHECKING:
     from pullpush.client.api import Client
 
 _PAUSE_SECONDS = 1.0
-"""Between two passes, each of which rewrites the timings and the evaluations."""
+"""Delay between two copy passes, each of which rewrites the timings and the evaluations."""
 
 _logger = logging.getLogger(__name__)
 
@@ -59,7 +59,7 @@ class Archiver:
         self._deleter = RoundDeleter(reader, store, kept_round_count) if kept_round_count else None
         self._deletion_problem: str | None = None
         self._records: list[Record] = []
-        """Those that `copy_run` has copied."""
+        """The records that `copy_run` has copied."""
 
     def copy_run(self) -> Record:
         """Copies the rounds that are committed now, and the files beside them. Returns the last record."""
@@ -84,7 +84,10 @@ class Archiver:
         return records[-1]
 
     def copy_once(self) -> Record:
-        """Returns the result of `copy_run`, after any deletion on the replicas."""
+        """Calls `copy_run` and then deletes the archived rounds from the replicas, if requested.
+
+        Returns the last record.
+        """
         record = self.copy_run()
         self._delete_rounds()
         return record
@@ -109,7 +112,7 @@ class Archiver:
         return self._copy_through_outages()
 
     def _try_deletion(self) -> None:
-        """An outage must not delay the next copy. A damaged archive raises IntegrityError."""
+        """Deletes rounds, and only logs an outage so that the next copy is not delayed. Raises IntegrityError."""
         try:
             self._delete_rounds()
         except UnavailableError as error:

@@ -1,4 +1,4 @@
-"""Checks that a run's earlier rounds are on a majority of its replicas, which its head does not imply."""
+"""Checks that a majority of the replicas stores each earlier round, which a committed head does not imply."""
 
 from __future__ import annotations
 
@@ -11,7 +11,7 @@ from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rou
 from pullpush.storage.retention import merge_retentions, read_retention
 from pullpush.storage.sources import NoIntactCopyError
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 

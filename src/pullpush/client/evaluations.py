@@ -1,4 +1,4 @@
-"""The replicas' copy of a run's evaluations, by which the promotion gate holds on every machine."""
+"""Reads and writes the replicas' copy of the evaluations, so that the promotion gate applies on every machine."""
 
 import contextlib
 
@@ -12,7 +12,7 @@ from pullpush.storage.archive import EVALUATIONS_FILE_NAME, check_archived_evalu
 
 
 def _call_majority(reader: RunReader, route: MessageRoute[Request, Reply], message: Request) -> list[Reply]:
-    """Returns the replies of a majority of the replicas or more, or none if the run is read from its directories."""
+    """Returns the replies of at least a majority of the replicas, or [] if the run is read from its directories."""
 
     async def call_replicas() -> list[Reply]:
         view = await reader.replicas.read_view()

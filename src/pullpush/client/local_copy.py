@@ -55,7 +55,7 @@ def select_stored_records(stores: Sequence[Store], records: Sequence[Record]) ->
 
 
 def find_last_majority_round(stores: Sequence[Store]) -> int:
-    """Returns the last round that a one-host run's `stores` yield without servers. Raises IntegrityError for none."""
+    """Returns the last round that a majority of a one-host run's `stores` holds. Raises IntegrityError if none."""
     try:
         return read_newest_majority_record(stores)[0].round
     except MinorityHeadError:

@@ -18,12 +18,12 @@ CHANGE_TIMEOUT_SECONDS = 15.0
 
 
 async def read_membership(transport: Transport) -> Membership:
-    """Returns the membership in force. The read is linearizable."""
+    """Returns the current membership. The read is linearizable."""
     return await call_leader(transport, routes.MEMBERSHIP, None, CHANGE_TIMEOUT_SECONDS)
 
 
 async def swap_membership(transport: Transport, change: MembershipChange) -> Membership:
-    """Returns the committed result. The reason of the RefusedError is `outdated` if the version has changed."""
+    """Commits `change` and returns the new membership. Raises RefusedError("outdated") if the version has changed."""
     membership = await call_leader(transport, routes.CHANGE_MEMBERSHIP, change, CHANGE_TIMEOUT_SECONDS)
     transport.known_servers.learn_list(ServerList.from_membership(membership))
     return membership

@@ -24,14 +24,15 @@ class ModelLoader:
         from pullpush.storage.model_state import ModelState, Slicing
 
         if self._state is None:
-            # Not linked to the chain, which would read every record: the model hash covers the tensors that it names.
+            # Bypasses the parent-chain check, which would read every record. The model hash covers the manifest's
+            # tensors.
             manifest = self._reader.run_read(lambda source: source.read_record(0)).manifest
             assert manifest is not None
             self._state = ModelState(Slicing(manifest))
         return self._state
 
     def replay_round(self, round_number: int) -> "ModelState":
-        """Returns the state after `load_round`."""
+        """Loads the model of `round_number`, and returns the state that holds it."""
         self.load_round(round_number)
         return self.get_state()
 

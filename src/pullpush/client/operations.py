@@ -33,7 +33,7 @@ async def call_leader(
         try:
             return await transport.call(name, route, message, idle_seconds=idle_seconds)
         except UnavailableError as error:
-            if error.__cause__ is None:  # It has answered.
+            if error.__cause__ is None:  # The coordinator has answered, so it is a standby.
                 with contextlib.suppress(*TRANSIENT_ERRORS):
                     await transport.exchange_servers(name)
             raise
@@ -50,7 +50,7 @@ async def call_leader(
 
 
 def resume_replicas(reader: RunReader, round_number: int) -> None:
-    """Carries out `Client.resume` as a two-phase commit. Only the second phase gives up any round."""
+    """Implements `Client.resume` as a two-phase commit. Only the second phase discards rounds."""
     reader.run_read(lambda _: _restore_revocations(reader), refresh=False)
     resumption, view = reader.run_read(lambda _: _hold_heads(reader, round_number), refresh=False)
 
@@ -59,7 +59,7 @@ def resume_replicas(reader: RunReader, round_number: int) -> None:
         if not view.replica_sets.has_majority(replies):
             outcome = f"is stored on {', '.join(sorted(replies))}" if replies else "may be stored"
             raise UnavailableError(
-                f"the decision to give up the rounds after round {round_number} {outcome}, and cannot be taken back, "
+                f"the decision to discard the rounds after round {round_number} {outcome}, and cannot be undone, "
                 f"but no majority has confirmed it ({'; '.join(errors)}); repeat the command"
             )
 
@@ -67,14 +67,14 @@ def resume_replicas(reader: RunReader, round_number: int) -> None:
 
 
 async def _restore_revocations(reader: RunReader) -> None:
-    """Sends the replicas the revocations that this machine has recorded, since only an absent one may hold them."""
+    """Sends this machine's recorded revocations to the replicas, since otherwise only a lost replica may hold them."""
     transport = reader.get_transport()
     revoked = frozenset(read_revocations(transport.config) | transport.config.revoked_hosts)
     view = await reader.replicas.read_view()
     names = [name for name, status in view.statuses.items() if status.is_loaded and not revoked <= status.revoked]
     _, errors = await _call_replicas(transport, names, routes.RESTORE_REVOKED, revoked)
     if errors:
-        raise UnavailableError(f"{'; '.join(errors)}; no round was given up")
+        raise UnavailableError(f"{'; '.join(errors)}; no round was discarded")
 
 
 async def _call_replicas(
@@ -95,7 +95,7 @@ async def _call_replicas(
 
 
 async def _hold_heads(reader: RunReader, round_number: int) -> tuple[Resumption, ReplicaView]:
-    """Returns a resumption for which every valid replica of the returned view holds its head."""
+    """Phase 1 of a resumption: makes every valid replica freeze its head. Returns the resumption and the view."""
     transport = reader.get_transport()
     view = ReplicaView(transport.config, (await reader.replicas.read_view()).statuses)
     if loading := sorted(name for name, status in view.statuses.items() if not status.is_loaded):
@@ -104,14 +104,14 @@ async def _hold_heads(reader: RunReader, round_number: int) -> tuple[Resumption,
     names = list(view.valid)
     if not view.replica_sets.has_majority(names):
         raise UnavailableError(
-            f"a majority of the replicas must answer, if need be with empty disks: {view.describe_unready()}"
+            f"a majority of the replicas must answer, if necessary with empty disks: {view.describe_unready()}"
         )
     hosts = {spec.name: spec.host for spec in transport.get_replicas().values()}
     answering_hosts = {hosts.get(name) for name in names}
     remote_names = sorted(name for name in hosts if hosts[name] not in answering_hosts)
     if len(answering_hosts) == 1 and remote_names:
         raise UnavailableError(
-            f"no round can commit on one of several replica hosts alone; start {' or '.join(remote_names)}, if need be "
+            f"no round can commit on one of several replica hosts alone; start {' or '.join(remote_names)}, if needed "
             "with an empty disk"
         )
     newest_round = view.resumable_round
@@ -127,5 +127,5 @@ async def _hold_heads(reader: RunReader, round_number: int) -> tuple[Resumption,
     logged_generations, errors = await _call_replicas(transport, names, routes.HOLD_HEAD, resumption)
     if errors:
         await _call_replicas(transport, names, routes.RELEASE_HEAD, resumption)
-        raise UnavailableError(f"{'; '.join(errors)}; no round was given up")
+        raise UnavailableError(f"{'; '.join(errors)}; no round was discarded")
     return resumption.add_superseded(logged_generations.values()), view

@@ -44,7 +44,7 @@ class RunReader:
     def __init__(self, path: Location | Config, timeout_seconds: float) -> None:
         self.remote_store = None
         self.location = str(path.path if isinstance(path, Config) else path)
-        """How messages name the run."""
+        """The run's path or URL, for messages."""
         if isinstance(path, RemoteLocation):
             self.remote_store = RemoteStore(path)
             path = self.remote_store.directory
@@ -111,7 +111,7 @@ class RunReader:
             return [timings for store in self.stores for timings in store.read_timings()]
 
         if self._head and self._head.generation:
-            self.get_records(0, 0)  # Completes the chain, which then rules out what `pullpush resume` gave up.
+            self.get_records(0, 0)  # Completes the parent chain, which excludes the rounds that `resume` discarded.
         timings_by_round = {
             timings.round: timings
             for timings in self.run_read(read_timings)
@@ -141,13 +141,13 @@ class RunReader:
             raise ConfigError(f"{self.location} holds no committed round; give a cluster file or an archive")
 
     def get_transport(self) -> Transport:
-        """Raises UnavailableError for an archive."""
+        """Returns the transport. Raises UnavailableError for an archive."""
         if self._transport is None:
             raise UnavailableError(f"{self.location} is an archive, which has no servers")
         return self._transport
 
     def run_read(self, read: Callable[[Source], Coroutine[Any, Any, _Result]], *, refresh: bool = True) -> _Result:
-        """Retries `read` until the timeout. With `refresh`, the head and the source are selected again in between."""
+        """Retries `read` until the timeout. With `refresh`, selects the head and the source again before each retry."""
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             source = RetainedSource(self._source, self.deleted)
@@ -164,7 +164,7 @@ class RunReader:
                     self._thread.run(self.read_last_committed(None))
 
     async def _detect_outage(self, deadline: float) -> NoReturn:
-        """Raises UnavailableError once no replica answers after `deadline`. A long download is no failure."""
+        """Raises UnavailableError once no replica answers after `deadline`. A long download does not time out."""
         while True:
             await asyncio.sleep(max(deadline - time.monotonic() - STATUS_TIMEOUT_SECONDS, STATUS_TIMEOUT_SECONDS))
             if not (await self.replicas.read_view(is_enough=lambda view: bool(view.statuses))).statuses:
@@ -177,7 +177,7 @@ class RunReader:
         return self.run_read(lambda _: self.read_last_committed(None), refresh=False)
 
     def get_committed_records(self, first: int = 0) -> list[Record]:
-        """Returns the records up to `find_last_committed`, and logs it if there may be later ones."""
+        """Returns the records from `first` to `find_last_committed`, and logs a warning if there may be later ones."""
         record, head_error = self.find_last_committed()
         if head_error:
             _logger.warning("Any rounds after %d are left out: %s", record.round, head_error)
@@ -193,7 +193,7 @@ class RunReader:
     async def read_last_committed(self, awaited_round: int | None) -> tuple[Record, UnknownHeadError | None]:
         """Returns the newest record that is certainly committed and, if it may not be the head, the reason.
 
-        Selects the source that has it. `awaited_round` is as in `read_live_head`.
+        Makes the record's source the current one. `awaited_round` is as in `read_live_head`.
         """
         record = await read_live_head(self.replicas, awaited_round) if self.config else None
         source: Source
@@ -212,7 +212,7 @@ class RunReader:
         return record, head_error
 
     def _read_directories(self) -> tuple[Record, DirectorySource, UnknownHeadError | None]:
-        """A run's directories cannot show that it has not gone on elsewhere, unless they hold its final round."""
+        """Returns the directories' last record, its source, and an error if the run may have later rounds elsewhere."""
         if not (config := self.config):
             check_archive_index(self.stores[0])
             return *read_stored_head(self.stores, is_archive=True), None

@@ -1,4 +1,4 @@
-"""Collects a run's revocations. One that follows the last commit is in no record."""
+"""Collects a run's revocations, including those after the last commit, which are in no record."""
 
 import contextlib
 
@@ -16,7 +16,7 @@ from pullpush.storage.store import Store
 def read_run_revocations(reader: RunReader) -> tuple[set[Revocation], Roster | None]:
     """Returns the revocations, and the newest roster that a readable record has.
 
-    It combines every source, because the servers may be stopped and `revoke` may have run on another machine.
+    Combines every source, because the servers may be stopped and `revoke` may have run on another machine.
     """
     if not (config := reader.config):
         revoked, head = _read_stored_revocations(reader.stores[0])

@@ -18,15 +18,15 @@ from pullpush.storage.archive import is_replica_directory
 from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.store import Store
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 _IDLE_SECONDS = 30.0
-"""A replica may have a whole night's files to delete."""
+"""Timeout of a deletion request, for which a replica may have to delete thousands of files."""
 
 
 def list_deletable_rounds(slicing: Slicing, verified_round: int, auditable_rounds: Iterable[int]) -> set[int]:
-    """Returns those before `verified_round`, without what a replay needs: its round, and the files of its parent."""
+    """Returns the rounds before `verified_round`, except each auditable round and those that rebuild its parent."""
     needed = (range(slicing.get_snapshot_round(number - 1), number + 1) for number in auditable_rounds)
     return set(range(1, verified_round)).difference(*needed)
 
@@ -44,7 +44,10 @@ class RoundDeleter:
         self._sent: Retention | None = None
 
     def delete_rounds(self, slicing: Slicing, records: Sequence[Record]) -> None:
-        """`records` are those in the archive. Raises UnavailableError unless a majority of the replicas deletes."""
+        """Deletes the old rounds of the archived `records`.
+
+        Raises UnavailableError unless a replica majority does so.
+        """
         from pullpush.storage.verification import verify_rounds
 
         head_round, auditable_rounds = records[-1].round, []
@@ -71,7 +74,7 @@ class RoundDeleter:
             self._sent = retention
 
     async def _send_retention(self, retention: Retention) -> None:
-        """The other replicas copy it from these."""
+        """Sends `retention` to at least a majority of the replicas, from which the other replicas copy it."""
         view, names, errors = await self._reader.replicas.read_view(), [], []
 
         async def call_replica(name: str) -> None:

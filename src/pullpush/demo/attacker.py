@@ -1,4 +1,4 @@
-"""A hostile worker of the demo: it runs one of attacks.py, or an attack that is aimed at the audits."""
+"""A hostile worker of the demo, which runs an attack from attacks.py or an attack on the audits."""
 
 import time
 
@@ -22,7 +22,7 @@ _SHIFT_STRENGTH = 0.5
 _MOMENTUM_FACTOR = -100.0
 _MAX_SILENCE_SECONDS = 20.0
 _HONEST_ROUND_COUNT = 3
-"""Before `withheld-state` begins. An auditor needs no state to replay a worker's first rounds."""
+"""The honest rounds before `withheld-state` begins. An auditor needs no state to replay a worker's first rounds."""
 _TRIGGER_SIZE = 3
 _TRIGGER_VALUE = 3.0
 
@@ -78,7 +78,7 @@ class Attacker:
             for state in self._optimizer.state.values():
                 state["momentum_buffer"] *= _MOMENTUM_FACTOR
         elif name == "selective-silence" and (worker.parameters - worker.start) @ direction < 0:
-            deadline = time.monotonic() + _MAX_SILENCE_SECONDS  # A small fleet may have no quorum without it.
+            deadline = time.monotonic() + _MAX_SILENCE_SECONDS  # A small fleet may have no quorum without this worker.
             while not worker.is_round_over(0) and time.monotonic() < deadline:
                 time.sleep(0.02)
         # The upload is `parameters - start`. Editing `start` keeps the attack out of the next round's offset.

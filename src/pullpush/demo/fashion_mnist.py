@@ -35,12 +35,14 @@ def read_fashion_mnist(split: Literal["train", "t10k"]) -> tuple[NDArray[np.uint
 def assign_owners(generator: np.random.Generator, labels: Indices, shard_sizes: Indices, priors: Doubles) -> Indices:
     """Returns the worker of each sample. Workers get the shares `shard_sizes` and the class frequencies `priors`.
 
-    If `shard_sizes` sum to the sample count, they are exact. `priors` must average to the frequencies of `labels`.
+    If `shard_sizes` sum to the sample count, each worker gets exactly its size. `priors` must average to the
+    frequencies of `labels`.
     """
     workers = np.repeat(np.arange(len(shard_sizes)), shard_sizes)
     quantiles = np.concatenate([(np.arange(size) + 0.5) / size for size in shard_sizes])
     expected_labels = np.count_nonzero(quantiles[:, None] >= priors.cumsum(axis=1)[workers, :-1], axis=1)
-    # Both sides are sorted by class and then matched, so rounding gives a few samples to holders of the next class.
+    # Workers and samples are sorted by class and then matched, so rounding gives a few samples to holders of the next
+    # class.
     workers = workers[np.argsort(expected_labels + generator.random(len(workers)))]
     ranks = np.argsort(np.argsort(labels + generator.random(len(labels))))
     owners: Indices = workers[ranks * len(workers) // len(labels)]

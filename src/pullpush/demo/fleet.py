@@ -1,8 +1,8 @@
-"""The parent of the demo's workers and evaluator. It forks them after warming up, and again when one fails.
+"""The parent of the demo's workers and evaluator. Forks them after warming up, and again after a failure.
 
 Usage: python -m pullpush.demo.fleet CLUSTER_FILE SCENARIO_JSON [INDEX | AUDITOR]
 
-With INDEX, it is that one worker, on a spare. With AUDITOR, it is that auditor. Neither knows who attacks.
+With INDEX, the process is only that worker, on a spare. With AUDITOR, it is that auditor. Neither runs an attack.
 """
 
 import contextlib
@@ -37,7 +37,7 @@ def _run_evaluator(config: Config, task: Task, on_ready: Callable[[], None]) -> 
 
 
 def _run_worker(config: Config, task: Task, scenario: Scenario, index: int, on_ready: Callable[[], None]) -> None:
-    """A worker that has lost its index ends without an error, so that it is not restarted."""
+    """Trains as worker `index`. After losing its index, returns without an error, so that it is not restarted."""
     try:
         train_worker(config, task, scenario, index, on_ready)
     except RunFailedError as error:
@@ -48,7 +48,7 @@ def _run_worker(config: Config, task: Task, scenario: Scenario, index: int, on_r
 
 
 def run_fleet(config: Config, scenario: Scenario, role: str | None = None) -> None:
-    """Returns when the run has ended. Raises CrashLoopError if the forks keep failing."""
+    """Runs the fleet, or only `role`, until the run ends. Raises CrashLoopError if the forks keep failing."""
     site_count = len(set(config.worker_sites))
     task = create_task(scenario.task, worker_count=config.worker_count, site_count=site_count, seed=scenario.seed)
     prepare_for_fork(task)

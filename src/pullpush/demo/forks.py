@@ -22,7 +22,7 @@ class ForkedProcess:
         self._pid = 0
 
     def start(self, on_ready: Callable[[], None] = lambda: None) -> None:
-        """Forks. The function gets `on_ready`, to call when it has connected."""
+        """Forks and calls the function with `on_ready`, which the function must call once it has connected."""
         self._pid = os.fork()
         if self._pid == 0:
             exit_code = 1
@@ -37,7 +37,7 @@ class ForkedProcess:
                 os._exit(exit_code)
 
     def get_exit_code(self) -> int | None:
-        """Returns the exit code once, when the fork has exited."""
+        """Returns the exit code, or None while the fork runs. Must not be called again after it returned a code."""
         pid, status = os.waitpid(self._pid, os.WNOHANG)
         return os.waitstatus_to_exitcode(status) if pid else None
 

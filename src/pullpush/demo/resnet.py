@@ -26,6 +26,6 @@ class ResidualBlock(nn.Module):
 
 
 def create_resnet(class_count: int) -> nn.Sequential:
-    """Returns a ResNet-8 with nine BatchNorm layers. Its stem has a stride of 4, to afford a large fleet."""
+    """Returns a ResNet-8 with nine BatchNorm layers. Its stem has a stride of 4, which makes a large fleet cheap."""
     blocks = ResidualBlock(16, 16, 2), ResidualBlock(16, 32, 2), ResidualBlock(32, 32, 1)
     return nn.Sequential(*_create_layers(1, 16, 4, 4), nn.ReLU(), *blocks, nn.Flatten(), nn.Linear(128, class_count))

@@ -33,7 +33,7 @@ _WORKERS_PER_AUDITOR = 25
 
 
 def add_default_defenses(options: LocalOptions, attacker_count: int) -> LocalOptions:
-    """Returns `options` with auditors and a spare per attacker, unless they state other counts or another rule."""
+    """Returns `options` with auditors and a spare per attacker, unless `options` sets other counts or another rule."""
     if not attacker_count or options.auditor_count == 0 or options.rule not in (None, AUDITED_RULE):
         return options
     limit = max(AlgorithmSettings().get_byzantine_count(options.worker_count), 1)

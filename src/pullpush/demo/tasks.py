@@ -59,7 +59,9 @@ class TaskDefinition:
     zipf_exponent: float = 0.0
     """Class k has a frequency proportional to k ** -zipf_exponent, in the shards and in the held-out set."""
     last_class_holders: Literal["all", "tenth", "site", "none"] = "all"
-    """A tenth is the last f + 1 workers, at the default `byzantine_fraction`. The site is the last one."""
+    """Which workers hold the last class. "tenth" is the last f + 1 workers at the default `byzantine_fraction`, and
+    "site" is the last site.
+    """
     learning_rate: float = 0.025
     weight_decay: float = 1e-4
 
@@ -125,7 +127,7 @@ class Task(ABC):
         return warm_up_factor * (1 + math.cos(math.pi * progress)) / 2
 
     def get_reference_prior(self, worker_index: int) -> Doubles:
-        """Returns the class frequencies for a worker's adjusted loss: its site's, if a sample shows its site."""
+        """Returns the class frequencies for a worker's adjusted loss: its site's, if the inputs differ by site."""
         return self.class_shares
 
     @abstractmethod

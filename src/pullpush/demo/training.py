@@ -22,7 +22,7 @@ _LOGGING_INTERVAL = 10
 
 
 class Scenario(Struct, frozen=True, kw_only=True):
-    """What the demo's workers do, beyond the cluster file."""
+    """The settings of the demo's workers that the cluster file does not have."""
 
     task: str
     seed: int
@@ -65,12 +65,12 @@ def _take_step(
 
 
 def _get_input_shape(inputs: Tensor) -> Sequence[int] | None:
-    """Returns None under torch 2.5, which cannot run the preconditioner."""
+    """Returns the shape of one sample, or None under torch 2.5, which cannot run the preconditioner."""
     return inputs.shape[1:] if torch.__version__ >= "2.6" else None
 
 
 def prepare_for_fork(task: Task) -> None:
-    """Loads everything that training loads lazily, so that forked workers share it instead of each loading it."""
+    """Loads everything that training loads lazily, so that the forked workers share one copy."""
     for name in ("numpy.ma", "encodings.idna"):  # Numba's first call and the first TLS connection import these
         importlib.import_module(name)
     torch.set_num_threads(1)
@@ -79,7 +79,7 @@ def prepare_for_fork(task: Task) -> None:
     batches = _ShuffledBatches(*task.get_shard(0), task.batch_size)
     for offset in range(min(len(batches), 3)):
         _take_step(model, optimizer, nn.CrossEntropyLoss(), batches[offset])
-    gc.freeze()  # A collection in a fork would write to the shared objects, and so copy their pages.
+    gc.freeze()  # A garbage collection in a fork would write to the shared objects, and so copy their pages.
 
 
 def train_worker(config: Config, task: Task, scenario: Scenario, index: int, on_joined: Callable[[], None]) -> None:

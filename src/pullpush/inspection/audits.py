@@ -1,4 +1,4 @@
-"""The audits of a run as its records state them, and their description for the operator."""
+"""Summarizes a run's audits from its records, and describes them for the operator."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -37,7 +37,7 @@ def describe_audit_event(event: AuditEvent) -> str:
     """Returns a phrase such as "worker 3 on gpu-a1 convicted (auditor-0: round 7 differs in: update)"."""
     verdict = "mismatched once" if event.verdict == "repeat" else event.verdict
     rounds = f"round{'s' if len(event.rounds) > 1 else ''} {', '.join(map(str, event.rounds))}" if event.rounds else ""
-    # The detail can quote a worker's bytes or a script's output, and goes to a terminal.
+    # The detail can quote a worker's bytes or a script's output, and is printed to a terminal.
     detail = "".join(character if character.isprintable() else " " for character in event.detail)
     remark = ": ".join(filter(None, (event.auditor, detail or rounds)))
     return f"worker {event.worker} on {event.host} {verdict}" + (f" ({remark})" if remark else "")
@@ -50,13 +50,13 @@ def format_indices(indices: Sequence[int], max_count: int | None = None) -> str:
 
 
 def describe_unaudited_workers(audits: AuditStatus) -> str:
-    """Returns why the run is degraded, or an empty string."""
+    """Returns a message about the workers that no auditor could replay, or an empty string."""
     workers = format_indices(audits.unaudited_workers, _LISTED_WORKER_COUNT)
     return f"no auditor could replay {workers} for 50 rounds or more" if audits.unaudited_workers else ""
 
 
 def list_audit_rows(audits: AuditStatus, head_round: int) -> list[tuple[str, str]]:
-    """Returns the labels and the texts of `pullpush status`. A text may be empty."""
+    """Returns the audit rows of `pullpush status`, as (label, text). A text may be empty."""
     counts = [f"{count} {verdict}" for verdict, count in sorted(audits.verdict_counts.items())]
     counts += [f"{audits.running_audit_count} running"] if audits.running_audit_count else []
     auditors = {"live": audits.live_auditors, "absent": audits.absent_auditors, "faulty": audits.refuted_auditors}

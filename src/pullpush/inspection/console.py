@@ -6,5 +6,5 @@ console = Console(stderr=True, markup=False, highlight=False, emoji=False)
 
 
 def print_message(message: str) -> None:
-    """Prints a line on standard error, above the progress bar if there is one."""
+    """Prints a line on standard error, above the progress bar if a bar is shown."""
     console.print(message, soft_wrap=True)

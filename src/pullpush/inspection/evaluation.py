@@ -9,7 +9,7 @@ from msgspec import Struct
 
 
 class Evaluation(Struct, frozen=True, kw_only=True):
-    """The held-out accuracy of one committed model, from 0 to 1, or else the user's own metrics of it."""
+    """The held-out accuracy of one committed model, from 0 to 1, or else the user's own metrics for the model."""
 
     round: int
     model_hash: str
@@ -17,13 +17,15 @@ class Evaluation(Struct, frozen=True, kw_only=True):
     class_accuracies: list[float | None] = []
     """None for a class without held-out samples."""
     evaluator_started_at: float | None = None
-    """Unix time. It identifies one evaluator, and so one held-out set. Releases up to 0.2.3 stored none."""
+    """The evaluator's start as Unix time, which identifies the evaluator and thus its held-out set. None in files of
+    releases up to 0.2.3.
+    """
     baseline_model: str | None = None
     """`gate.baseline_model` when the evaluator started."""
     baseline_accuracy: float | None = None
-    """That of `baseline_model`, as the same evaluator measured it. With `metrics`, its value of the first one."""
+    """The same evaluator's accuracy for `baseline_model`. With `metrics`, the baseline's value of the first metric."""
     metrics: dict[str, float | None] = {}
-    """The gate judges the first. None stands for NaN or infinity."""
+    """The user's metrics by name. The gate judges the first metric. None stands for NaN or infinity."""
     lower_is_better: bool = False
 
     @property
@@ -51,7 +53,7 @@ class Evaluation(Struct, frozen=True, kw_only=True):
 
 
 def decode_evaluations(lines: Iterable[bytes]) -> list[Evaluation]:
-    """Skips the partial lines that a crash leaves."""
+    """Decodes the `lines` of evaluations.jsonl, and skips the partial lines that a crash leaves."""
     evaluations = []
     for line in lines:
         with contextlib.suppress(ValueError):

@@ -37,14 +37,15 @@ def evaluate_commits(
     metrics: MetricFunction | None = None,
     lower_is_better: bool | None = None,
 ) -> Iterator[Evaluation]:
-    """Loads the newest committed model into the classifier `model` and yields its accuracy, until the final one.
+    """Loads each newest committed model into the classifier `model` and yields its accuracy, until the run ends.
 
-    `loader` gives (inputs, labels). `run` is a cluster file, an output directory or an archive; by default the run
-    whose `--evaluator` this is. Each result is stored in evaluations.jsonl beside the cluster file and on the replicas.
-    So are those of round 0 and of a round in every tenth of the run, which the promotion gate needs. Outages delay it.
+    `loader` gives (inputs, labels). `run` is a cluster file, an output directory or an archive; the default is the run
+    that started this script with `--evaluator`. Each result is stored in evaluations.jsonl beside the cluster file, and
+    on the replicas. Round 0 and a round in every tenth of the run are also evaluated and stored, because the promotion
+    gate needs them. During a server outage, the iterator waits.
 
-    `metrics(model, loader)` replaces the accuracy, and returns values by name. The gate judges the first of them, and
-    needs `lower_is_better` for that.
+    `metrics(model, loader)` replaces the accuracy, and returns values by name. The gate judges the first value, so
+    `metrics` requires `lower_is_better`.
     """
     if (metrics is None) != (lower_is_better is None):
         raise ConfigError("give `metrics` and `lower_is_better` together, or neither for the accuracy")
@@ -89,7 +90,7 @@ class _Evaluator:
         self._published_count = 0
 
     def evaluate_up_to(self, head: Record) -> Evaluation:
-        """Evaluates the earlier rounds that the gate lacks, and then `head`. Repeat it after UnavailableError."""
+        """Evaluates the earlier rounds that the gate lacks, then `head`. May be called again after UnavailableError."""
         manifest = self._client.get_manifest()
         if not self._evaluations:
             self._publish_evaluations(0)  # Tells other machines that the run has an evaluator.
@@ -111,7 +112,7 @@ class _Evaluator:
             self._files.append_evaluations([evaluation])
             self._evaluations[round_number] = evaluation
             self._publish_evaluations(self._published_count)
-        # A replica may have been emptied or replaced since it got the earlier ones.
+        # A replica may have been emptied or replaced since it received the earlier evaluations.
         self._publish_evaluations(0 if head.commit.is_final else self._published_count)
         return self._evaluations[head.round]
 
@@ -152,7 +153,7 @@ def _convert_metrics(values: object) -> dict[str, float | None]:
 
 
 def _measure_accuracy(model: nn.Module, loader: Batches) -> Evaluation:
-    """Returns the accuracy in total and by class, for the caller to assign to a round."""
+    """Returns the accuracy in total and by class. The caller fills in `round` and `model_hash`."""
     device = next(model.parameters()).device
     counts = []
     for inputs, labels in loader:

@@ -1,4 +1,4 @@
-"""The promotion gate: whether a run's evaluations accept its model. Pure functions. journal/promotion-gate.md."""
+"""The promotion gate's decision on a run's evaluations, as pure functions. See journal/promotion-gate.md."""
 
 import bisect
 import math
@@ -14,13 +14,13 @@ from pullpush.inspection.evaluation import Evaluation
 
 _INTERVAL_COUNT = 10
 _MAX_NEIGHBOR_COUNT = 20
-"""On each side of an evaluation, for its running median."""
+"""The most neighbors on each side of an evaluation in its running median."""
 _MAX_GAIN_OVER_CHANCE = 0.1
-"""The default floor is twice the accuracy of guessing, but at most this much above it."""
+"""The default floor is twice the accuracy of guessing, but exceeds that accuracy by at most this value."""
 
 
 class Verdict(Struct, frozen=True):
-    """`unchecked` means that the gate is not in force. `incomplete` and `rejected` both withhold the model."""
+    """The gate's decision. `unchecked`: the gate is not in force. `incomplete` and `rejected` withhold the model."""
 
     state: Literal["unchecked", "passed", "incomplete", "rejected"]
     reason: str
@@ -39,14 +39,14 @@ def get_evaluation_interval(planned_round_count: int) -> int:
 
 
 def list_missing_rounds(evaluated_rounds: Collection[int], last_round: int, interval: int) -> list[int]:
-    """Returns the rounds to evaluate, in order, so that 0 and `last_round` are, and no gap exceeds `interval`."""
+    """Returns the sorted rounds to evaluate so that 0 and `last_round` are covered and no gap exceeds `interval`."""
     anchors = sorted({0, last_round, *(number for number in evaluated_rounds if number < last_round)})
     fillers = [number for first, last in pairwise(anchors) for number in range(first + interval, last, interval)]
     return sorted({*anchors, *fillers}.difference(evaluated_rounds))
 
 
 def judge_round(evaluations: Sequence[Evaluation], settings: GateSettings, round_number: int, interval: int) -> Verdict:
-    """Returns the verdict of the newest evaluator that has one. Evaluators may differ in their held-out data."""
+    """Returns the newest evaluator's complete verdict. Evaluators are judged separately, as their data may differ."""
     series: dict[float, dict[int, Evaluation]] = {}
     for evaluation in sorted(evaluations, key=lambda evaluation: evaluation.round):
         if evaluation.evaluator_started_at is not None and evaluation.round <= round_number:
@@ -67,7 +67,8 @@ def _judge_series(series: dict[int, Evaluation], settings: GateSettings, round_n
         )
     summary = f"the {last.name} is {last.format_value(last.value)} in round {last.round}"
     peak = max(_list_running_medians(evaluations, interval), key=lambda evaluation: evaluation.score)
-    # A user's metric has no fixed range, and may end near zero, so its margin is a part of its largest reference value.
+    # A user's metric has no fixed range and may end near zero, so its margin is a fraction of the larger of its initial
+    # and peak values.
     scale = max(abs(series[0].value or 0), abs(peak.value or 0)) if last.metrics else 1
     margin = settings.margin * scale
     problem = _find_shortfall(last, settings, margin)
@@ -81,12 +82,12 @@ def _judge_series(series: dict[int, Evaluation], settings: GateSettings, round_n
 
 
 def find_best_evaluation(evaluations: Sequence[Evaluation]) -> Evaluation:
-    """Returns the best of the newest evaluator's evaluations, and the latest among equals."""
+    """Returns the best evaluation of the newest evaluator. Ties go to the latest round."""
     return max(evaluations, key=lambda entry: (entry.evaluator_started_at or 0, entry.score, entry.round))
 
 
 def _find_shortfall(evaluation: Evaluation, settings: GateSettings, margin: float) -> str | None:
-    """Returns why a model is below the baseline or the floor."""
+    """Returns why the model is below the baseline or the floor, or None if it is not."""
     baseline = evaluation.baseline_accuracy
     if evaluation.value is None:
         return "a model needs a finite value"
@@ -116,8 +117,8 @@ def _is_worse(score: float, reference: float, margin: float) -> bool:
 def _list_running_medians(evaluations: Sequence[Evaluation], interval: int) -> list[Evaluation]:
     """Returns round 0, and the median of each evaluation and its neighbors within `interval / 2` rounds.
 
-    The best of many noisy evaluations exceeds an equally good final model by chance, and a median does so far less.
-    Round 0 is not selected for its value, and a bad night can destroy it within one round.
+    The best of many noisy evaluations exceeds an equally good final model by chance, which a median does far less.
+    Round 0 is included without a median, because bad data can destroy the initial model within one round.
     """
     rounds = [evaluation.round for evaluation in evaluations]
     medians = [evaluations[0]]

@@ -1,7 +1,8 @@
 """Prometheus metrics of a whole run.
 
 The exporter reads the servers every 5 s, and a scrape gets the last reading. "Recent" means the last 20 rounds. While
-the run's directory or credentials are missing, or its rounds are damaged, it serves only the state `no-leader`.
+the run's directory or credentials are missing, or its rounds are damaged, the exporter serves only the state
+`no-leader`.
 """
 
 import contextlib
@@ -30,7 +31,7 @@ _TIMEOUT_SECONDS = 3.0
 
 
 class RunCollector(Collector):
-    """A metric whose source is down is left out; `pullpush_state` is always present.
+    """Collects a run's metrics. A metric whose source is down is omitted; `pullpush_state` is always present.
 
     A scrape gets cached values, because during an outage `refresh` takes longer than Prometheus's scrape timeout.
     """
@@ -45,7 +46,7 @@ class RunCollector(Collector):
         self.registry.register(self)
 
     def refresh(self) -> None:
-        """Reads the run once. If the path has come to name another run, it reads that one."""
+        """Reads the run once. If the path now names another run, switches to that run."""
         try:
             self._read_run()
             self._problem = None
@@ -63,7 +64,8 @@ class RunCollector(Collector):
                 self._reopen_client()
         try:
             self._read_metrics()
-        except IntegrityError:  # `resume` gave up rounds that this client has seen. Any other cause raises again.
+        # `resume` abandoned rounds that this client has seen. With any other cause, the retry raises again.
+        except IntegrityError:
             self._reopen_client()
             self._read_metrics()
 

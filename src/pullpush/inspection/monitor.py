@@ -92,7 +92,7 @@ class RunMonitor:
         return self.config.run.finish_by is not None and datetime.now(UTC) > self.config.run.finish_by
 
     def poll(self) -> bool:
-        """Waits briefly and returns whether a round was committed. Raises RunFailedError if the run has failed."""
+        """Waits up to 50 ms for events, and returns whether a round was committed. Raises RunFailedError on failure."""
         previous_head = self.head
         with contextlib.suppress(queue.Empty):
             self._handle_event(self._events.get(timeout=_EVENT_TIMEOUT_SECONDS))
@@ -101,7 +101,7 @@ class RunMonitor:
         return self.head is not previous_head
 
     def check_failure(self, client: Client) -> None:
-        """Raises RunFailedError if the run has failed. `finish_by` can end the polling before its first status."""
+        """Raises RunFailedError if the run has failed. `poll` misses that if `finish_by` precedes the first status."""
         if self.is_final:
             return
         with contextlib.suppress(UnavailableError):
@@ -191,7 +191,7 @@ class RunMonitor:
                 is_resumed = True
             except (UnavailableError, RefusedError):
                 self._events.put("waiting for a coordinator to lead")
-            # An earlier failure stands unless servers start, which they may do just after this command.
+            # An earlier failure is reported only if no server starts. Servers may start shortly after this command.
             if is_resumed or time.monotonic() < started_at + _SERVER_START_SECONDS:
                 continue
             if (failure := read_failure_file(self.config)) and not any(client.get_replica_statuses().values()):

@@ -1,4 +1,4 @@
-"""Whether a run's outer step never settled. journal/bugs/accuracy-1-outer-oscillation.md explains the threshold."""
+"""Detects a run whose outer step kept oscillating. See journal/bugs/accuracy-1-outer-oscillation.md."""
 
 from pullpush.inspection.run_statistics import RunStatistics
 
@@ -6,7 +6,7 @@ _UNSETTLED_RATE_FRACTION = 0.3
 
 
 def describe_oscillation(statistics: RunStatistics) -> list[str]:
-    """Returns a degradation if the damping held the outer rate near its minimum in most rounds."""
+    """Returns a degradation message if the damping held the outer rate near its minimum in most rounds."""
     manifest = statistics.records[0].manifest
     limit = _UNSETTLED_RATE_FRACTION * (manifest.settings.get("algorithm.outer_rate", 0) if manifest else 0)
     damped_count = sum(record.commit.outer_rate < limit for record in statistics.rounds)

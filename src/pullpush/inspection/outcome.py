@@ -1,4 +1,4 @@
-"""Whether a run that has exported its model counts as a success. journal/run-outcome.md."""
+"""Decides whether a run that has exported its model counts as a success. See journal/run-outcome.md."""
 
 from collections.abc import Mapping
 from pathlib import Path
@@ -17,7 +17,7 @@ def check_run_outcome(summary: Mapping[str, Any], output_directory: Path) -> Non
     """Raises RejectedModelError, OverdueError or DegradedRunError. Writes the failure file of an overdue run."""
     if not summary["is_final"]:
         write_failure_file(output_directory, OVERDUE_REASON)
-    # First, since a pipeline may accept the model of an overdue or degraded run.
+    # The gate is checked first, since a pipeline may accept the model of an overdue or degraded run.
     if not (verdict := msgspec.convert(summary["gate"], Verdict)).is_accepted:
         best = (
             "" if verdict.best_round is None else f", and the best one, round {verdict.best_round}, in {BEST_FILE_NAME}"

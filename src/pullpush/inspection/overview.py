@@ -30,24 +30,24 @@ _MIN_FREE_BYTES = 2**20
 
 
 class ReplicaOverview(Struct, frozen=True):
-    """One replica. `free_bytes` is None if it did not answer."""
+    """The state of one replica. `free_bytes` is None if the replica did not answer."""
 
     round: int | None
     free_bytes: int | None
     problem: str | None
     is_loaded: bool = True
-    """False while it reads its disk, when `round` is unknown."""
+    """False while the replica reads its disk at startup; `round` is then unknown."""
 
 
 class Overview(Struct, kw_only=True):
-    """What the servers answered. A field is None or empty if its source is down."""
+    """A run's state, from the servers' answers. A field is None or empty if its source is down."""
 
     state: str
-    """The leader's state; without one `finished`, `failed`, `archived`, `no-leader` or `paused` (full disks)."""
+    """The leader's state. Without a leader: `finished`, `failed`, `archived`, `no-leader` or `paused` (full disks)."""
     reason: str
     round: int | None = None
     may_have_later_rounds: bool = False
-    """Whether `round` is only the last one in this machine's directories, since no replica answers."""
+    """Whether `round` is only the last round in this machine's directories, since no replica answers."""
     planned_rounds: int | None = None
     """`run.rounds`, less the rounds skipped so far for `finish_by`, plus the calibration rounds."""
     model_hash: str | None = None
@@ -56,23 +56,23 @@ class Overview(Struct, kw_only=True):
     """Estimated time to the final commit; None while no round can commit."""
     finish_by: datetime | None = None
     accuracy: float | None = None
-    """Of the newest evaluated model among the recent rounds."""
+    """The accuracy of the newest evaluated model among the recent rounds."""
     held_out_metrics: dict[str, float | None] = {}
-    """Those of the same evaluation, if the evaluator has metrics of its own."""
+    """The user's metrics from the same evaluation as `accuracy`, if the evaluator has any."""
     training_metrics: dict[str, MetricSummary] = {}
-    """Of the newest recent round that has any."""
+    """The training metrics of the newest recent round that has any."""
     gate: Verdict | None = None
-    """On the final round. Only `status` sets it, since it takes every record."""
+    """The verdict on the final round. Only `pullpush status` sets this field, since it needs every record."""
     leader: RunStatus | None = None
     audits: AuditStatus | None = None
-    """The leader's view, or without a leader that of the records. None if the run has no auditors."""
+    """The leader's audit status; without a leader, a summary of the records. None if the run has no auditors."""
     site_sizes: dict[str, int] = {}
     servers: dict[str, bool] = {}
     """Whether each server answers both this machine and the leader."""
     server_hosts: dict[str, str] = {}
     replicas: dict[str, ReplicaOverview] = {}
     removed_replicas: list[str] = []
-    """Those of `replicas` that the cluster file lacks, and that the newest round still counts."""
+    """The names in `replicas` that the cluster file lacks, but that the newest round still counts."""
     copy_problem: str | None = None
     retention: Retention | None = None
     """Which earlier rounds are not on a majority of the replicas that answer."""
@@ -80,11 +80,11 @@ class Overview(Struct, kw_only=True):
     low_tensor_trusts: dict[int, float] = {}
     """By worker: the mean `lowest_trust` of the recent rounds, if it is under half of the worker's mean trust."""
     clipped_step_counts: dict[int, int] = {}
-    """By worker: the steps of the recent rounds whose gradient it clipped as an outlier, if any."""
+    """By worker: the number of recent steps whose gradient the worker clipped as an outlier, if not zero."""
 
 
 def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatistics | None]:
-    """Returns the overview and the recent rounds. Servers that are down make the result shorter, not an error."""
+    """Returns the overview and the recent rounds. A server that is down causes missing fields, not an error."""
     config = client.config
     sites = config.worker_sites if config else files.load_worker_sites()
     overview = Overview(state="archived", reason="the run had not finished", site_sizes=dict(Counter(sites)))
@@ -135,7 +135,7 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
 
 
 def estimate_remaining_seconds(leader: RunStatus, finish_by: datetime | None, now: datetime) -> float | None:
-    """Returns the leader's estimate for the whole schedule, cut to `finish_by`, for which it will skip rounds."""
+    """Returns the leader's estimate of the remaining time, capped at `finish_by`, for which it will skip rounds."""
     if leader.remaining_seconds is None or leader.state in ("paused", "failed"):
         return None
     if finish_by is None:
@@ -144,7 +144,7 @@ def estimate_remaining_seconds(leader: RunStatus, finish_by: datetime | None, no
 
 
 def _read_leader_status(client: Client, pending_health: Future[ServerHealth]) -> RunStatus:
-    """Asks again after the probes, which wait for a silent leader about as long as a standby needs to take over."""
+    """Retries once after the probes, whose timeout is about as long as a standby needs to replace a silent leader."""
     with contextlib.suppress(UnavailableError):
         return client.get_status()
     pending_health.result()
@@ -152,7 +152,8 @@ def _read_leader_status(client: Client, pending_health: Future[ServerHealth]) ->
 
 
 def _add_server_states(overview: Overview, client: Client, config: Config) -> ReplicaView:
-    with ThreadPoolExecutor(1) as pool:  # Both can take seconds when a site is cut off.
+    # The probes and the status request can each take seconds when a site is cut off.
+    with ThreadPoolExecutor(1) as pool:
         pending_health = pool.submit(asyncio.run, probe_servers(config))
         try:
             overview.leader = _read_leader_status(client, pending_health)
@@ -163,7 +164,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
     health = pending_health.result()
     addresses = {spec.name: spec.address for spec in ReplicaView(config, health.replicas).server_list.servers}
     if addresses and addresses != {name: spec.address for name, spec in config.servers.items()}:
-        client.get_replica_statuses()  # Makes the client learn another operator's edit.
+        client.get_replica_statuses()  # Makes the client fetch another operator's edit of the server list.
         config = client.config or config
         health = asyncio.run(probe_servers(config))
     overview.finish_by = config.run.finish_by
@@ -171,7 +172,8 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
     unreachable = set(health.problems)
     full_names = sorted(name for name, status in health.replicas.items() if status.free_bytes < _MIN_FREE_BYTES)
     has_coordinator = any(server.name not in unreachable for server in config.get_servers("coordinator"))
-    if overview.state == "no-leader" and full_names and has_coordinator:  # The commit log shares their disks.
+    # The commit log is on the same disks as the replicas.
+    if overview.state == "no-leader" and full_names and has_coordinator:
         overview.state = "paused"
         overview.reason = f"the disk of {', '.join(full_names)} is full, and {overview.reason}"
     if leader := overview.leader:
@@ -186,14 +188,15 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
             overview.planned_rounds = leader.rounds - (head.schedule_round - head.round)
     view = ReplicaView(config, health.replicas)
     overview.removed_replicas = sorted(view.replica_sets.names - config.servers.keys())
-    # Only the client learns the address of a removed replica, from the others.
+    # The cluster file lacks a removed replica's address. Only the client learns it, from the other replicas.
     statuses = (client.get_replica_statuses() if overview.removed_replicas else {}) | health.replicas
     unreachable.update(name for name in overview.removed_replicas if not statuses.get(name))
     for name in (*(server.name for server in config.get_servers("replica")), *overview.removed_replicas):
         overview.replicas[name] = ReplicaOverview(None, None, "unreachable")
         if replica := statuses.get(name):
             if problem := replica.problem or (None if replica.is_ready else "catching up"):
-                unreachable.discard(name)  # The leader lists it for that problem.
+                # The leader lists the replica as unreachable because of `problem`, but it has answered.
+                unreachable.discard(name)
             round_number = replica.head.round if replica.head else None
             overview.replicas[name] = ReplicaOverview(round_number, replica.free_bytes, problem, replica.is_loaded)
     answered = {name: status for name, status in statuses.items() if status}

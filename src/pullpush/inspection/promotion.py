@@ -1,4 +1,4 @@
-"""Applies the promotion gate to a run: reads its evaluations, and waits for those that the verdict needs."""
+"""Applies the promotion gate to a run: reads the evaluations, and waits for those that the verdict needs."""
 
 import time
 from collections.abc import Callable, Sequence
@@ -22,11 +22,11 @@ class Gate:
         self._client = client
         self._files = files
         self._model_hashes: list[str] = []
-        """By round."""
+        """The model hash of each committed round that was read so far."""
 
     @property
     def settings(self) -> GateSettings:
-        """The `[gate]` table as of now."""
+        """The current `[gate]` table."""
         return self._client.config.document.gate if self._client.config else self._files.load_gate_settings()
 
     def _read_gated_evaluations(self, *, has_evaluator: bool = False) -> list[Evaluation] | None:
@@ -36,7 +36,7 @@ class Gate:
             return None
         lines = self._client.read_evaluation_lines()
         decoded = decode_evaluations(lines or [])
-        # Those of releases up to 0.2.3 lack round 0 and their evaluator's id.
+        # Evaluations of releases up to 0.2.3 lack round 0 and `evaluator_started_at`.
         evaluations = [entry for entry in decoded if entry.evaluator_started_at is not None]
         is_stated = settings.mode == "required" or settings.min_accuracy is not None or settings.baseline_model
         if not (has_evaluator or is_stated or evaluations or (lines is not None and not decoded)):
@@ -48,7 +48,7 @@ class Gate:
         return [entry for entry in evaluations if hashes.get(entry.round) == entry.model_hash]
 
     def read_evaluations(self, records: Sequence[Record]) -> list[Evaluation]:
-        """Returns an evaluation of each of `records` that has one, from any machine and any release."""
+        """Returns one evaluation per evaluated record in `records`, from any machine and any release."""
         model_hashes = {record.round: record.commit.model_hash for record in records}
         return select_evaluations(decode_evaluations(self._client.read_evaluation_lines() or []), model_hashes)
 
@@ -66,10 +66,10 @@ class Gate:
     def wait_for_verdict(
         self, head: Record, poll_evaluator: Callable[[], bool | None] = lambda: None
     ) -> tuple[int, Verdict]:
-        """Returns the first evaluated round from `head` on, since an overdue run goes on, and the verdict on it.
+        """Returns the first evaluated round from `head` on, and its verdict. An overdue run can go past `head`.
 
-        `poll_evaluator` returns whether the caller's own evaluator is running, or None if it has none. The wait ends
-        when that one has ended, or after `gate.timeout_seconds` without a new evaluation.
+        `poll_evaluator` returns whether the caller's own evaluator is running, or None if the caller has none. The wait
+        ends when that evaluator has exited, or after `gate.timeout_seconds` without a new evaluation.
         """
         evaluation_count, progressed_at, has_reported = 0, time.monotonic(), False
         while True:
@@ -80,7 +80,8 @@ class Gate:
                 evaluation_count, progressed_at = len(rounds), time.monotonic()
             round_number = min((number for number in rounds if number >= head.round), default=head.round)
             verdict = self._judge_round(evaluations, round_number)
-            # The caller's evaluator may supersede an earlier one's verdict, and ends by itself after the final round.
+            # The caller's evaluator may supersede an earlier evaluator's verdict, and exits by itself after the final
+            # round.
             is_pending = verdict.state == "incomplete" or (is_running and head.commit.is_final)
             if (
                 not is_pending

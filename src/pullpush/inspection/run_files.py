@@ -21,13 +21,13 @@ class RunFiles:
     """A run as the user names it: by its cluster file, its output directory or an archive."""
 
     source: Path
-    """What Client reads: a cluster file or an archive."""
+    """The path that Client opens: a cluster file or an archive."""
     cluster_file: Path
-    """In an archive, a copy that may be missing."""
+    """The path of the cluster file. In an archive, this is a copy that may be missing."""
 
     @classmethod
     def locate(cls, path: str | PathLike[str]) -> "RunFiles":
-        """Raises ConfigError if `path` is a directory without a run."""
+        """Returns the files of the run at `path`. Raises ConfigError if `path` is a directory without a run."""
         path = parse_path(path)
         if not path.is_dir():
             return cls(path, path)
@@ -44,16 +44,19 @@ class RunFiles:
         return self.cluster_file.with_name(EVALUATIONS_FILE_NAME)
 
     def load_worker_sites(self) -> list[str]:
-        """Returns the site of each worker index, or nothing without a cluster file."""
+        """Returns the site of each worker index, or an empty list without a cluster file."""
         return Config.load(self.cluster_file).worker_sites if self.cluster_file.exists() else []
 
     def load_gate_settings(self) -> GateSettings:
-        """Returns the `[gate]` table. A file without one is not loaded, since an old archive's may be invalid."""
+        """Returns the `[gate]` table.
+
+        Skips a cluster file without that table, since an old archive's may be invalid.
+        """
         has_table = self.cluster_file.exists() and re.search(rb"\bgate\b", self.cluster_file.read_bytes())
         return Config.load(self.cluster_file).document.gate if has_table else GateSettings()
 
     def append_evaluations(self, evaluations: list[Evaluation]) -> None:
-        """Adds to the evaluations. An empty list creates the file, which puts the promotion gate in force."""
+        """Appends to evaluations.jsonl. An empty list creates the file, which puts the promotion gate in force."""
         append_lines(self.evaluations_file, list(map(msgspec.json.encode, evaluations)))
 
     def read_evaluations(self, model_hashes: dict[int, str]) -> list[Evaluation]:

@@ -18,22 +18,24 @@ DOWN_WEIGHTED_WINDOW = 200
 _MIN_LEFT_OUT_WINDOW = 5
 _LEFT_OUT_TRUST = 0.1
 _DOWN_WEIGHTED_TRUST = 0.7
-"""Below this, a class that only the worker and a few others hold can lose tens of points: see journal/minorities.md."""
+"""Below this mean trust, a class that only the worker and a few others hold can lose tens of points of accuracy: see
+journal/minorities.md.
+"""
 
 
 @dataclass
 class WorkerTotals:
-    """One worker's part in a range of rounds."""
+    """One worker's totals over a range of rounds."""
 
     round_count: int = 0
-    """Rounds in which it was part of the run: after it was added, and until it was revoked or drained."""
+    """The rounds in which the worker was a member: after it was added, and until it was revoked or drained."""
     accepted_count: int = 0
     step_count: int = 0
     trust_sum: float = 0.0
     lowest_trusts: list[float] = field(default_factory=list)
     """`lowest_trust` of each accepted contribution. Releases up to 0.2.3 recorded none."""
     reasons: Counter[str] = field(default_factory=Counter)
-    """Rounds without it: by `filtered`, `absent`, `revoked`, `drained` or the reason of the refusal."""
+    """The rounds without the worker, by reason: `filtered`, `absent`, `revoked`, `drained` or a refusal's reason."""
 
     @property
     def mean_lowest_trust(self) -> float | None:
@@ -43,7 +45,7 @@ class WorkerTotals:
 
 @dataclass(frozen=True)
 class LeftOutWorker:
-    """A worker whose shard has had almost no weight in the recent rounds, or a persistently reduced one."""
+    """A worker whose shard has had almost no weight in the recent rounds, or a persistently reduced weight."""
 
     worker: int
     site: str
@@ -52,18 +54,18 @@ class LeftOutWorker:
 
 @dataclass(frozen=True)
 class RunStatistics:
-    """Consecutive records, of which the first only marks the start, and the timings of the others."""
+    """Statistics of consecutive `records`. The first record only marks the start, and has no entry in `timings`."""
 
     records: list[Record]
     timings: list[RoundTimings]
     known_sites: list[str]
-    """By worker index, for records without a membership; empty without a cluster file."""
+    """The site of each worker index, for records without a membership. Empty without a cluster file."""
 
     @classmethod
     def select_rounds(
         cls, records: list[Record], timings: list[RoundTimings], known_sites: list[str]
     ) -> "RunStatistics":
-        """Returns the statistics of `records`, with those of the ordered `timings` that belong to them."""
+        """Returns the statistics of `records`, with the entries of the ordered `timings` for the same rounds."""
         selected_timings = [timing for timing in timings if records[0].round < timing.round <= records[-1].round]
         return cls(records, selected_timings, known_sites)
 
@@ -83,17 +85,17 @@ class RunStatistics:
 
     @cached_property
     def audits(self) -> AuditStatus | None:
-        """None unless the run has auditors and `records` start at round 0."""
+        """The audit summary. None unless the run has auditors and `records` start at round 0."""
         return summarize_audits(self.records)
 
     @cached_property
     def round_seconds(self) -> list[float]:
-        """From each commit to the next. A change of coordinator can step the clock back."""
+        """The time from each commit to the next, at least 0: a change of coordinator can step the clock back."""
         return [max(after.committed_at - before.committed_at, 0.0) for before, after in pairwise(self.records)]
 
     @cached_property
     def worker_counts(self) -> list[int]:
-        """The workers of each round. For a record without a membership, as in its timings or the round before."""
+        """Each round's worker count. Without a membership, it is taken from the timings or the previous round."""
         reported_counts = {timing.round: timing.worker_count for timing in self.timings}
         count = self.timings[0].worker_count if self.timings else len(self.worker_sites)
         counts = []
@@ -127,7 +129,7 @@ class RunStatistics:
 
     @cached_property
     def worker_totals(self) -> list[WorkerTotals]:
-        """By worker index."""
+        """The totals of each worker, by index."""
         workers = [WorkerTotals() for _ in self.worker_sites]
         for record, worker_count in zip(self.rounds, self.worker_counts, strict=True):
             sealed = {contribution.worker: contribution for contribution in record.sealed}
@@ -150,7 +152,7 @@ class RunStatistics:
 
     @cached_property
     def site_totals(self) -> dict[str, dict[str, float]]:
-        """By site: its workers, the part of their rounds that was accepted, their mean trust and the bytes sent."""
+        """By site: the worker count, the fraction of accepted rounds, the mean trust and the bytes sent."""
         result = {}
         for site, worker_count in Counter(self.worker_sites).items():
             workers = [
@@ -167,7 +169,7 @@ class RunStatistics:
 
     @cached_property
     def absent_round_counts(self) -> dict[str, int]:
-        """By site: the rounds in which it had workers in use, and none of them was in the sealed set."""
+        """By site: the number of rounds in which the site had active workers, but none in the sealed set."""
         counts = dict.fromkeys(self.worker_sites, 0)
         for record, worker_count in zip(self.rounds, self.worker_counts, strict=True):
             excluded = record.excluded_workers
@@ -183,12 +185,12 @@ class RunStatistics:
 
     @property
     def mean_step_count(self) -> float:
-        """The local steps of an accepted contribution."""
+        """The mean number of local steps in an accepted contribution."""
         accepted_count = sum(totals.accepted_count for totals in self.worker_totals)
         return sum(totals.step_count for totals in self.worker_totals) / max(accepted_count, 1)
 
     def get_sync_seconds(self, quantile: float) -> float | None:
-        """Returns a quantile of the sync time, or None if no round has one."""
+        """Returns a quantile of the sync time, or None if no round has a sync time."""
         values = [timing.sync_seconds for timing in self.timings if timing.sync_seconds is not None]
         return float(np.quantile(values, quantile)) if values else None
 
@@ -196,7 +198,7 @@ class RunStatistics:
         """Returns the workers whose data the model is losing.
 
         They kept under a tenth of their nominal weight over the last LEFT_OUT_WINDOW rounds, or they are down-weighted
-        both over those and over the last DOWN_WEIGHTED_WINDOW rounds.
+        both over those rounds and over the last DOWN_WEIGHTED_WINDOW rounds.
         """
         recent = self._select_last_rounds(LEFT_OUT_WINDOW)
         down_weighted = recent._find_down_weighted_workers()
@@ -221,7 +223,7 @@ class RunStatistics:
         }
 
     def count_clipped_steps(self) -> dict[int, int]:
-        """Returns each worker's clipped steps, if it has any."""
+        """Returns the number of clipped steps of each worker that has any."""
         counts = Counter[int]()
         for member in (member for record in self.records[1:] for member in record.sealed):
             counts[member.worker] += member.clipped_step_count
@@ -231,7 +233,7 @@ class RunStatistics:
         return self.select_rounds(self.records[-round_count - 1 :], self.timings, self.worker_sites)
 
     def _find_down_weighted_workers(self) -> set[int]:
-        """Returns the workers with a low mean trust in their accepted rounds, unless the last round has restored it."""
+        """Returns the workers with a low mean trust in their accepted rounds, unless they have just recovered."""
         recovered = {member.worker for member in self.records[-1].sealed if member.trust >= _DOWN_WEIGHTED_TRUST}
         return {
             index

@@ -21,7 +21,7 @@ class ServerHealth:
     """The results of the probes, by server name."""
 
     problems: dict[str, str] = field(default_factory=dict)
-    """Why a server did not answer. An etcd member without a quorum does not."""
+    """Why each unresponsive server did not answer. An etcd member without a quorum counts as unresponsive."""
     replicas: dict[str, ReplicaStatus] = field(default_factory=dict)
     clock_offsets: dict[str, float] = field(default_factory=dict)
     """Seconds by which a coordinator's or an aggregator's clock is ahead of this machine's."""
@@ -33,7 +33,7 @@ class ServerHealth:
 
 
 async def probe_servers(config: Config) -> ServerHealth:
-    """Returns within _TIMEOUT_SECONDS, whichever servers are down."""
+    """Probes all servers. Returns within _TIMEOUT_SECONDS, whichever servers are down."""
     health = ServerHealth()
     transport = Transport(config, OPERATOR)
 

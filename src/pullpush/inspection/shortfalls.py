@@ -1,7 +1,7 @@
-"""What a run left out of its plan. journal/run-outcome.md explains the threshold.
+"""Finds the planned rounds, steps and data that a run left out. journal/run-outcome.md explains the threshold.
 
 Sites that are absent because their workers send invalid contributions cause only a warning, if they have at most f
-workers together. So do contributions with under half of `local_steps` on average.
+workers together. Contributions with under half of `local_steps` on average also cause only a warning.
 """
 
 from dataclasses import dataclass
@@ -27,7 +27,7 @@ class Shortfall:
 
 
 def _find_faulty_sites(statistics: RunStatistics, byzantine_fraction: float) -> set[str]:
-    """Returns the sites whose workers all sent invalid contributions in most rounds, if those are at most f workers."""
+    """Returns the sites whose workers all sent invalid contributions in most rounds, if at most f workers in total."""
     sites = statistics.worker_sites
     faulty_sites = set(sites)
     for site, totals in zip(sites, statistics.worker_totals, strict=True):

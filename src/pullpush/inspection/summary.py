@@ -1,4 +1,27 @@
-"""The files that a run leaves in its output directory."""
+"""The files that a run leaves in its output directory.
+
+rounds.jsonl has one `describe_record` line per commit. `committed_at` is Unix time. `down_weighted` and
+`down_weighted_in_a_tensor` give the fraction of its weight that a worker kept, overall and in its lowest tensor.
+
+summary.json has the fields in docs/commands.md, and these:
+
+- `skipped_rounds`: the rounds skipped for `finish_by`. `absent_rounds`: by site, the rounds without its contributions.
+- `revoked`: the indices whose last host is revoked or convicted.
+- `workers`, `quorum`: the fleet's size, and the lowest quorum in force.
+- `contributors_mean`, `steps_mean`: the means over commits and over contributions.
+- `machine_seconds`: the workers that are neither revoked nor drained, times the seconds from round 0 to the last
+  commit. It is split into `compute` that reached a commit, `discarded` training, and `waiting`, which includes lost
+  rounds. `utilization` is the share of `compute`; a worker's reported time counts for at most the round's duration.
+- `paused_seconds`: the sum of the median worker's pauses between steps.
+- `sync_seconds_p99`: like the median, from the last contributor's last step until 95% of the live workers have verified
+  the commit.
+- `sites`: by site, the acceptance, the mean weight and the bytes sent.
+- `left_out_workers`: the workers with little or no weight at the end of the run.
+- `audit_verdicts`: the count of each verdict. `verified_rounds`: by index, the last round that passed an audit, or 0.
+- `attackers`: the demo's hostile workers.
+
+`wall_seconds` ends at the last commit. It starts at the first launch of `demo` or `run`, and at round 0 for `wait`.
+"""
 
 import contextlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -131,7 +154,7 @@ def write_run_outputs(
 ) -> dict[str, Any]:
     """Waits for the promotion gate, writes the model, rounds.jsonl and summary.json, and returns the summary.
 
-    `extra_fields` joins the summary. `poll_evaluator` is as in `Gate.wait_for_verdict`.
+    `extra_fields` is merged into the summary. `poll_evaluator` is as in `Gate.wait_for_verdict`.
     """
     files = RunFiles.locate(client.config.path if client.config else output_directory)
     gate = Gate(client, files)
@@ -164,6 +187,6 @@ def write_run_outputs(
         summary["held_out_metrics"] = evaluation.metrics
     summary |= extra_fields
     write_durably(output_directory / SUMMARY_FILE_NAME, [msgspec.json.format(msgspec.json.encode(summary)), b"\n"])
-    if head.commit.is_final:  # The operator takes the exit as permission to release the servers.
+    if head.commit.is_final:  # The operator may release the servers as soon as the command exits.
         client.wait_for_copies(poll_evaluator)
     return summary

@@ -25,5 +25,5 @@ class TensorBoardLog:
         self._writer.flush()
 
     def close(self) -> None:
-        """Closes the file."""
+        """Closes the event file."""
         self._writer.close()

@@ -17,7 +17,7 @@ AUDITED_RULE = "audited"
 
 
 def select_rule(requested_rule: Rule | None, default_rule: Rule, has_auditors: bool) -> Rule:
-    """Returns `--rule` if it was given. `check_auditors` refuses one that contradicts the auditors."""
+    """Returns `--rule` if it was given, or else the default. `check_auditors` refuses a conflict with the auditors."""
     return requested_rule or (AUDITED_RULE if has_auditors else default_rule)
 
 
@@ -52,7 +52,7 @@ def _find_problem(config: Config) -> str | None:
 
 
 def get_thread_environment(config: Config, site: str | None) -> dict[str, str]:
-    """Returns the thread count that the first worker of `site` would get on this machine. A replay needs the same."""
+    """Returns the OMP_NUM_THREADS that the first worker of `site` would get here, which a replay must match."""
     index = config.worker_sites.index(site) if site else 0
     local_indices = next(indices for indices in get_worker_indices(config).values() if index in indices)
     return {"OMP_NUM_THREADS": get_worker_environment(config, index, local_indices)["OMP_NUM_THREADS"]}
@@ -87,7 +87,7 @@ class AuditorProcesses:
         stop_processes(self._processes.values())
 
     def poll(self, *, has_trained: bool) -> None:
-        """Restarts those that fail. It raises only before round 1, when the workers wait for the auditors."""
+        """Restarts the auditors that fail. Raises only before round 1, while the workers wait for the auditors."""
         self._is_required = not has_trained
         self.supervisor.poll()
         crash_loops = self.supervisor.get_crash_loops()

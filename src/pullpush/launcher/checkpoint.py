@@ -23,7 +23,7 @@ _MAX_DEPTH = 3
 
 @dataclass(frozen=True)
 class Checkpoint:
-    """The tensors of a file. Only one that pullpush wrote has `specs`."""
+    """The tensors of a file. `specs` is None unless pullpush wrote the file."""
 
     source: str
     """The path, and the entry that holds the tensors, for messages."""
@@ -50,8 +50,10 @@ def _load_torch_file(path: Path) -> object:
 
     # Plain data that usual checkpoints hold beside the weights: the script's options, and the best score so far.
     numpy_scalar = np.float64(0).__reduce__()[0]
+    # NumPy 1 pickles a scalar under this name, and torch looks up an allowed global by its name.
+    numpy_1_scalar = type("scalar", (), {"__module__": "numpy.core.multiarray", "__init__": lambda *_: None})
     dtype_classes = [type(np.dtype(name)) for name in ("float32", "float64", "int32", "int64", "bool")]
-    allowed: list[Any] = [argparse.Namespace, numpy_scalar, np.dtype, *dtype_classes]
+    allowed: list[Any] = [argparse.Namespace, numpy_scalar, numpy_1_scalar, np.dtype, *dtype_classes]
     try:
         with torch.serialization.safe_globals(allowed):
             return torch.load(path, map_location="cpu", weights_only=True)

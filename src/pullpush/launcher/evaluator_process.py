@@ -16,7 +16,7 @@ from pullpush.worker.environment import CLUSTER_FILE_VARIABLE
 
 
 def parse_evaluator_command(text: str | None) -> list[str]:
-    """Returns the words of `--evaluator`, or none if it was left out. Raises ConfigError unless it names a program."""
+    """Splits `--evaluator` into words; [] if it was omitted. Raises ConfigError unless it names a program."""
     if text is None:
         return []
     try:
@@ -42,7 +42,7 @@ class EvaluatorProcess:
 
     def __enter__(self) -> Self:
         for process in self._processes:
-            self._files.append_evaluations([])  # The gate must hold even if the script fails at its first line.
+            self._files.append_evaluations([])  # Enables the gate even if the script fails at its first line.
             process.start()
         return self
 

@@ -1,6 +1,6 @@
-"""The forms that `--finish-by` takes.
+"""Parses `--finish-by`.
 
-A local time that daylight saving skips means the moment of the change, and one that it repeats means the next
+A local time that daylight saving skips means the moment of the change, and a time that it repeats means the next
 occurrence. Repeating the same duration, such as `8h`, keeps the run's original deadline.
 """
 

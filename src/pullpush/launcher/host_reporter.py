@@ -26,7 +26,7 @@ class HostReporter:
         self.starting_indices: Collection[int] | None = None
         """The workers that no spare may take over, since their scripts are still starting. None means all."""
         self.hosts = dict(hosts)
-        """The host of each index that is assigned, as of the last `take_new_workers`."""
+        """The host of each assigned index, as of the last `take_new_workers`."""
         self._is_spare = not hosts
         self._assignments: dict[Transport, Assignment] = {}
         self._transports: list[Transport] = []
@@ -39,12 +39,12 @@ class HostReporter:
 
     @property
     def assignment(self) -> Assignment | None:
-        """A recent reply, for its worker count and its quorum. It is None until every identity has had one."""
+        """A recent reply, for its worker count and its quorum. None until every identity has had a reply."""
         assignments = self._assignments
         return next(iter(assignments.values())) if len(assignments) == len(self._transports) else None
 
     def is_waiting(self) -> bool:
-        """Returns whether the leader may still assign an index, or has assigned one that was not taken yet."""
+        """Returns whether the leader may still assign an index, or `take_new_workers` has yet to return one."""
         if not (assignments := self._assignments.values()):
             return self._is_spare
         return any(reply.is_waiting or not reply.hosts.items() <= self.hosts.items() for reply in assignments)
@@ -58,7 +58,7 @@ class HostReporter:
         return {index: host for index, host in sorted(self.hosts.items()) if previous.get(index) != host}
 
     def list_assigned_indices(self) -> list[int]:
-        """Returns the indices of the newest replies, or else those that the launcher has started."""
+        """Returns the indices in the newest replies or, before any reply, the indices that the launcher has started."""
         if not (assignments := self._assignments.values()):
             return list(self.hosts)
         return [index for reply in assignments for index in reply.hosts]
@@ -86,11 +86,12 @@ class HostReporter:
             await asyncio.sleep(await self._send_report(transport))
 
     async def _send_report(self, transport: Transport) -> float:
-        """Returns the seconds until the next report is due."""
+        """Sends one report, and returns the seconds until the next is due."""
         indices = self.hosts if self.starting_indices is None else self.starting_indices
-        bitmap = sum(1 << index for index in indices).to_bytes(MAX_WORKER_COUNT // 8)  # It fits a worker's message.
+        bitmap = sum(1 << index for index in indices).to_bytes(MAX_WORKER_COUNT // 8)  # Fits MAX_WORKER_MESSAGE_BYTES.
         with contextlib.suppress(UnavailableError, RefusedError):
             if assignment := await call_leader(transport, routes.HOST_REPORT, bitmap):
-                self._assignments = self._assignments | {transport: assignment}  # Another thread reads it.
+                # A copy, since another thread reads it.
+                self._assignments = self._assignments | {transport: assignment}
                 return assignment.report_seconds
         return _RETRY_SECONDS

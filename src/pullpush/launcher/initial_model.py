@@ -24,12 +24,12 @@ from pullpush.worker.environment import INITIAL_MODEL_VARIABLE
 from pullpush.worker_status import CPU_VARIABLE
 
 ModelWriter = Callable[[Config], None]
-"""Writes `run.initial_model`."""
+"""A function that writes the file `run.initial_model`."""
 
 _NOTICE_SECONDS = 20.0
 _GPU_DRIVER_PATH = Path("/dev/nvidiactl")
 _GPU_COUNT_PATTERN = re.compile(r"(--nproc[-_]per[-_]node[=\0 ])gpu\b")
-"""In the command's arguments, joined by NUL. torchrun counts the GPUs before any script can import pullpush."""
+"""Matches in the command's arguments, joined by NUL. torchrun counts the GPUs before a script can import pullpush."""
 _NO_GPU_ADVICE = (
     "This host has no GPU, and the command also failed with the CPU in place of one. If that is the cause, use a host "
     "with a GPU, a command that builds the same model on the CPU, or `init` with an export as --initial-model"
@@ -69,9 +69,9 @@ def write_initial_model(
 
 
 def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Path | None, *, resume: bool) -> None:
-    """Writes `run.initial_model` if it is missing. An existing one is kept, because a run may have started from it.
+    """Writes `run.initial_model` if it is missing. An existing file is kept, since a run may have started from it.
 
-    Raises ConfigError if it is not the model of `warm_start` or, unless `resume`, that of `command`.
+    Raises ConfigError if that file is not the model of `warm_start` or, unless `resume`, the model of `command`.
     """
     path = config.initial_model_path
     if not path.exists():
@@ -108,9 +108,9 @@ def compute_initial_hash(path: Path) -> str:
 
 
 def describe_difference(config: Config, candidate_path: Path, new_run_advice: str) -> str:
-    """Returns the refusal of a command whose model is not round 0. It names the first tensor that differs."""
+    """Returns the error message for a command whose model is not round 0, with the first tensor that differs."""
     detail = ""
-    with contextlib.suppress(ConfigError):  # Round 0 is stored, so its file may have been deleted.
+    with contextlib.suppress(ConfigError):  # The file may have been deleted once round 0 was stored.
         models = [load_initial_model(path)[0] for path in (candidate_path, config.initial_model_path)]
         hashes = [{name: compute_model_hash({name: array}) for name, array in model.items()} for model in models]
         names = (name for name in hashes[0] | hashes[1] if hashes[0].get(name) != hashes[1].get(name))
@@ -160,7 +160,8 @@ def _capture_model(
             if "env:// rendezvous" in log_tail:
                 problem = f"{problem}: {_PROCESS_GROUP_ADVICE}"
             elif exit_code > 0 and not (cause or CPU_VARIABLE in environment or _GPU_DRIVER_PATH.exists()):
-                # No message shows that it needs a GPU: a script that counts them may just divide by zero.
+                # Retries after any error, since a missing GPU has no reliable message: a script that counts GPUs may
+                # just divide by zero.
                 cpu_command = _GPU_COUNT_PATTERN.sub(r"\g<1>1", "\0".join(command)).split("\0")
                 with contextlib.suppress(ConfigError):
                     model = _capture_model(config, cpu_command, {**environment, CPU_VARIABLE: "1"})

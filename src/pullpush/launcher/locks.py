@@ -35,7 +35,7 @@ def hold_lock(path: Path, holder: str) -> Iterator[None]:
 
 
 def _record_holder(path: Path, descriptor: int) -> None:
-    """Writes the pid and the machine to the lock file or, without a free block, into the name of an empty file."""
+    """Writes the pid and the host name to the lock file or, on a full disk, into the name of an empty file."""
     os.ftruncate(descriptor, 0)
     for holder_path in _list_holder_files(path):
         holder_path.unlink()

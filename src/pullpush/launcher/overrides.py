@@ -18,7 +18,7 @@ _KEY_PATTERN = re.compile(r"(run|algorithm|gate|(servers|workers|spares|auditors
 
 
 def parse_overrides(texts: Iterable[str] | None) -> dict[str, str]:
-    """Returns the values of `--set`. Raises ConfigError for a malformed key, or one that has two values."""
+    """Returns the values of `--set` by key. Raises ConfigError for a malformed key, or a key with two values."""
     overrides: dict[str, str] = {}
     for text in texts or ():
         key, _, value = map(str.strip, text.partition("="))
@@ -34,7 +34,7 @@ def parse_overrides(texts: Iterable[str] | None) -> dict[str, str]:
 
 
 def check_repeated_options(overrides: Overrides, options: object) -> None:
-    """Raises ConfigError if an attribute of `options` with the name of a key that is set is not None."""
+    """Raises ConfigError if a key of `overrides` is also given as an option, which is an attribute of `options`."""
     for key in overrides:
         table_name, _, field = key.partition(".")
         if table_name in ("run", "algorithm") and getattr(options, field, None) is not None:
@@ -42,7 +42,7 @@ def check_repeated_options(overrides: Overrides, options: object) -> None:
 
 
 def apply_overrides(document: ClusterFile, overrides: Overrides) -> ClusterFile:
-    """Returns `document` with the values set, in their order. Raises ConfigError, naming the key, for a bad one."""
+    """Returns `document` with `overrides` applied in order. Raises ConfigError, naming the key, for a bad value."""
     for key, text in overrides.items():
         errors = []
         for value in _list_interpretations(text):

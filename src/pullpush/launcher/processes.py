@@ -24,9 +24,9 @@ _KILL_TIMEOUT_SECONDS = 3.0
 _LOG_TAIL_BYTES = 8192
 _COMMAND_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ENOEXEC, errno.ELOOP, errno.ENAMETOOLONG)
 
-# Leads a child's process group, and reads the child's pid from descriptor 1. Its second `read` returns once this
-# process has exited, even by SIGKILL. Its working directory stays that of the original child if the pid is reused.
-# $1 is the prefix of all tokens of this process.
+# Kills a child and its descendants once this process has exited, even by SIGKILL, which ends the second `read`. The
+# script leads the child's process group, and reads the child's pid from descriptor 1. Its working directory still
+# refers to the original child if the pid is reused. $1 is the prefix of all tokens of this process.
 _GUARD_SCRIPT = """
 trap '' HUP INT TERM
 list_tree() { echo "$1 -$1"; for child in $(cat /proc/$1/task/*/children); do list_tree "$child"; done; }
@@ -57,7 +57,7 @@ def _list_process_tree(pid: int) -> list[int]:
 
 @functools.cache
 def _get_token_prefix(launcher_pid: int) -> str:
-    """Returns the start of this process's tokens. Every process that has one is killed when this one exits."""
+    """Returns the prefix of this process's tokens. Every process with such a token is killed when this one exits."""
     prefix = secrets.token_hex(16)
 
     def kill_daemons() -> None:
@@ -82,7 +82,7 @@ def _kill_orphans(worker_pids: Mapping[str, int | None]) -> None:
 
 
 def _kill_marked_processes(should_kill: Callable[[int, str], bool]) -> None:
-    """Kills processes by their pid and their TOKEN_VARIABLE, on Linux. Repeats until none has forked."""
+    """On Linux, kills each process for which `should_kill(pid, token)` holds. Repeats until none has forked."""
     killed_paths: set[Path] = set()
     killed_count = -1
     while len(killed_paths) > killed_count:
@@ -143,12 +143,12 @@ class ManagedProcess:
     def get_exit_code(self) -> int | None:
         """Returns the exit code of the latest start, which is negative after a signal, or None if there is none."""
         if self._process and self._process.returncode is None and self._process.poll() is not None:
-            _signal_groups([self.pid], signal.SIGKILL)  # The children of a killed wrapper, before its pid is reused.
+            _signal_groups([self.pid], signal.SIGKILL)  # Kills a dead wrapper's children before its pid is reused.
         return self._process.returncode if self._process else None
 
     def attach_anonymous_file(self, variable: str) -> None:
         """Gives every later start the same unlinked file, and its descriptor in `variable`."""
-        if hasattr(os, "memfd_create"):  # It is writable on a full disk.
+        if hasattr(os, "memfd_create"):  # Writable even on a full disk.
             descriptor = os.memfd_create(self.name)
         else:
             descriptor, path = tempfile.mkstemp()
@@ -194,7 +194,7 @@ class ManagedProcess:
                 )
             except OSError as error:
                 self.kill()
-                if error.errno not in _COMMAND_ERRORS:  # Such as a lack of memory or of processes.
+                if error.errno not in _COMMAND_ERRORS:  # A transient error, such as a lack of memory.
                     raise OSError(error.errno, f"cannot start {self.command[0]!r}: {error.strerror}") from None
                 raise ConfigError(f"cannot start {self.command[0]!r}: {error.strerror}") from None
             os.write(pid_writer, f"{self.pid}\n".encode())
@@ -224,7 +224,7 @@ class ManagedProcess:
         _kill_orphans(self._kill_tree())
 
     def _kill_tree(self) -> dict[str, int | None]:
-        """Kills the process tree and the group. Returns the worker's pid by the token of any orphans that remain."""
+        """Kills the process tree and the group. Returns the start's token and worker pid, for `_kill_orphans`."""
         self.send_signal(signal.SIGKILL)
         # Without a timeout, `wait` hangs on Popen's lock if an interrupt landed inside an earlier `poll`.
         self.wait(_KILL_TIMEOUT_SECONDS)
@@ -233,7 +233,7 @@ class ManagedProcess:
         if guard:
             guard.wait()
         token, self._token = self._token, None
-        if token and self._status_file:  # For an orphan in another session that has yet to create its Worker.
+        if token and self._status_file:  # Ends an orphan in another session that has yet to create its Worker.
             self._status_file.end_start()
         status = self.read_status()
         return {token: status.pid if status else None} if token else {}
@@ -267,7 +267,7 @@ class ManagedProcess:
         return (status := self.read_status()) is not None and status.has_contributed
 
     def read_config_error(self) -> str | None:
-        """Returns the message of the ConfigError with which the latest start exited. A signal is another cause."""
+        """Returns the message of the ConfigError with which the latest start exited, or None, as after a signal."""
         status = self.read_status() if (self.get_exit_code() or 0) > 0 else None
         return status.config_error if status else None
 

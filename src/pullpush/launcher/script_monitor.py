@@ -19,9 +19,11 @@ from pullpush.launcher.supervisor import describe_exit
 from pullpush.worker_status import HEARTBEAT_SECONDS, WorkerStatus
 
 DEFAULT_STEP_TIMEOUT_SECONDS = 1800.0
-"""No test tells a hang from a validation. torch.distributed allows a rank this long, so its scripts need no more."""
+"""A hang cannot be told from a long validation. torch.distributed's default timeout is the same, so it suits most
+scripts.
+"""
 _MAX_POLL_GAP_SECONDS = 2.0
-"""More time between two polls does not count, since the worker may have been suspended with its launcher."""
+"""The most that one interval between polls counts, since the worker may have been suspended with its launcher."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,11 +59,14 @@ class ScriptMonitor:
         self._ended_processes: set[ManagedProcess] = set()
 
     def add_process(self, process: ManagedProcess) -> None:
-        """Watches `process` in place of any other with its name."""
+        """Watches `process`, replacing any process with the same name."""
         self._watches = [*(watch for watch in self._watches if watch.process.name != process.name), _Watch(process)]
 
     def read_statuses(self) -> dict[ManagedProcess, WorkerStatus | None]:
-        """Returns each process's status. It is None until some copy has shown that the command can write one."""
+        """Returns each process's status.
+
+        All are None until some process has shown that the command writes its status.
+        """
         statuses = {watch.process: watch.process.read_status() for watch in self._watches}
         self._is_command_reporting |= any(status and status.pid for status in statuses.values())
         return statuses if self._is_command_reporting else dict.fromkeys(statuses)
@@ -82,7 +87,7 @@ class ScriptMonitor:
                 watch.silent_seconds = 0.0
                 continue
             watch.silent_seconds += min(elapsed_seconds, _MAX_POLL_GAP_SECONDS)
-            # The default doubles, so that a script whose pauses are longer still is not killed in each of them.
+            # The default doubles with each hang, so that a script with longer pauses is not killed in every pause.
             default_seconds = DEFAULT_STEP_TIMEOUT_SECONDS * 2**watch.hang_count + (pause_seconds or 0)
             timeout_seconds = self._policy.step_timeout_seconds or default_seconds
             if not status.has_stepped:  # An explicit timeout is sized for steps, and not for start-up.
@@ -97,22 +102,22 @@ class ScriptMonitor:
                 watch.process.kill()
 
     def end_scripts(self, processes: Sequence[ManagedProcess]) -> None:
-        """Stops scripts that the finished run does not need. Their exit codes say nothing about them."""
+        """Stops scripts that the run does not need. Their exit codes are then ignored."""
         self._ended_processes.update(processes)
         stop_processes(processes)
 
     def find_exit_error(
         self, *, is_run_finished: bool, is_repetition: bool = False
     ) -> EarlyExitError | PostProcessingError | None:
-        """Returns what the launcher must report once all scripts have exited.
+        """Returns the error that the launcher must report once all scripts have exited, or None.
 
-        `is_repetition` is whether they were started only to complete their work after the final model.
+        `is_repetition` is whether the scripts were started only to complete their work after the final model.
         """
         early_exit_names = []
         for process, status in self.read_statuses().items():
             if process in self._ended_processes:
                 continue
-            # Without a status, only the run's end says that the script may have had the final model.
+            # Without a status, a script is assumed to have had the final model if the run has finished.
             has_final_model = is_run_finished and (status is None or status.has_final_model)
             if not (exit_code := process.get_exit_code()):
                 early_exit_names += [] if has_final_model else [process.name]
@@ -130,7 +135,7 @@ class ScriptMonitor:
 
 
 def _is_heartbeat_expected(status: WorkerStatus, is_run_finished: bool) -> bool:
-    """Post-processing has no timeout. Start-up has one only after the run's end, when nothing else would end it."""
+    """Returns whether a timeout applies: never in post-processing, and in start-up only after the run's end."""
     if status.has_final_model:
         return False
     return status.phase in ("training", "waiting") or (is_run_finished and status.is_before_loop)

@@ -10,7 +10,7 @@ from pullpush.worker_status import STATUS_FILE_SIZE, WorkerStatus
 
 
 class StatusFile:
-    """Each start gets a new inode, so that no process of an earlier one can overwrite its status."""
+    """One worker's status file. Each start gets a new inode, so that earlier processes cannot overwrite its status."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -47,7 +47,7 @@ class StatusFile:
         return None
 
     def _load_status(self, file: BinaryIO) -> None:
-        with contextlib.suppress(ValueError):  # The previous status stands while a write is in progress.
+        with contextlib.suppress(ValueError):  # Keeps the previous status while a write is in progress.
             if (status := WorkerStatus.read(file)).token == self._token:
                 self._status = status
 

@@ -17,7 +17,7 @@ _MAX_DELAY_SECONDS = 10.0
 
 
 class Process(Protocol):
-    """What the supervisor needs of a process."""
+    """The interface of a supervised process."""
 
     name: str
 
@@ -44,8 +44,8 @@ class Supervisor:
 
     A process is crash-looping after CRASH_LOOP_FAILURE_COUNT failures in a row, and is still restarted. The count
     starts again at `reset_failure_counts`, or when the process has run for `stable_seconds`. A failure finishes the
-    process if `should_restart` returns False for its name. `on_failure` gets that name first, and may raise.
-    A failure after which `has_progressed` returns True counts as the first.
+    process if `should_restart` returns False for its name. `on_failure` gets that name first, and may raise. If
+    `has_progressed` returns True after a failure, the count restarts with that failure.
     """
 
     def __init__(
@@ -92,13 +92,13 @@ class Supervisor:
                 self._record_failure(entry, exit_code, restart and self._should_restart(entry.process.name))
 
     def add_process(self, process: Process) -> None:
-        """Starts `process`, and watches it in place of any other with its name, which must have exited."""
+        """Starts and watches `process`, replacing any process with the same name, which must have exited."""
         entry = _Entry(process, time.monotonic())
         self._entries = [*(other for other in self._entries if other.process.name != process.name), entry]
         self._restart_process(entry)
 
     def _restart_process(self, entry: _Entry) -> None:
-        """A command that started before may start again, so an error counts as one more failure."""
+        """Starts the process again. An error counts as one more failure, since a later start may succeed."""
         try:
             entry.process.start()
         except (OSError, ConfigError) as error:
@@ -151,7 +151,7 @@ class Supervisor:
         on_poll: Callable[[], None] = lambda: None,
         is_waiting: Callable[[], bool] = lambda: False,
     ) -> None:
-        """Polls, and calls `on_poll`, until every process has finished and `is_waiting` expects no other.
+        """Polls, and calls `on_poll`, until every process has finished and `is_waiting` returns False.
 
         Raises CrashLoopError if all unfinished processes, or more than `tolerated_count`, are crash-looping.
         """

@@ -79,7 +79,7 @@ def create_server_process(config: Config, name: str, log_path: Path | None) -> M
 
 
 def get_replica_client_identity(config: Config, member: ServerSpec) -> Identity:
-    """Returns the identity with which an etcd member asks the replicas: a server of its host or the operator."""
+    """Returns the identity with which an etcd member calls the replicas: a local server's, or the operator's."""
     local_servers = (
         server for server in config.servers.values() if server.host == member.host and server.role != "etcd"
     )
@@ -107,16 +107,10 @@ def get_worker_environment(config: Config, index: int, local_indices: Sequence[i
         "LOCAL_WORLD_SIZE": len(local_indices),
         "OMP_NUM_THREADS": os.environ.get("OMP_NUM_THREADS", max(1, get_core_count() // len(local_indices))),
         "PYTHONUNBUFFERED": 1,
+        # Audits need one fixed workspace size. torch reads it at its first matrix product, which can precede round 1.
+        "CUBLAS_WORKSPACE_CONFIG": os.environ.get("CUBLAS_WORKSPACE_CONFIG", ":4096:8"),
     }
     return {name: str(value) for name, value in values.items()}
-
-
-def create_worker_processes(
-    config: Config, indices: Sequence[int], command: Sequence[str], log_directory: Path | None
-) -> list[ManagedProcess]:
-    """Returns one copy of `command` per worker index, on the host that the cluster file lists for it."""
-    hosts = config.worker_hosts
-    return [create_worker_process(config, index, indices, command, log_directory, hosts[index]) for index in indices]
 
 
 def create_worker_process(

@@ -1,6 +1,6 @@
-"""Fits a checkpoint to today's model, and says which values came from it. See journal/warm-start.md.
+"""Fits a checkpoint to the script's model, and reports which values came from it. See journal/warm-start.md.
 
-Only the differences that new classes explain are accepted. Any other one more likely means a wrong file.
+Only the differences that new classes explain are accepted, since any other difference suggests a wrong file.
 
 The weights may be under a key such as `state_dict` or `model`, and their names may have a prefix such as `module.`.
 """
@@ -66,7 +66,7 @@ def _plan_fills(values: Mapping[str, Array], specs: Sequence[TensorSpec]) -> dic
             if is_optional and (spec.tied_to or spec.name) not in stored_owners:
                 fills[spec] = 0
         elif array.shape != spec.shape and array.ndim == len(spec.shape) and array.shape[1:] == spec.shape[1:]:
-            fills[spec] = len(array) if len(array) < spec.shape[0] else 0  # Any class may have been removed.
+            fills[spec] = len(array) if len(array) < spec.shape[0] else 0  # With fewer classes, no row can be matched.
     resized = [spec for spec in fills if spec.name in values]
     is_usable = any(spec.name in values and (spec not in fills or fills[spec]) for spec in specs)
     return fills if is_usable and (not resized or any(len(spec.shape) > 1 for spec in resized)) else {}
@@ -86,7 +86,7 @@ def _match_names(tensors: Mapping[str, Array], names: Sequence[str]) -> tuple[di
 
 
 def _list_common_prefixes(names: Collection[str]) -> list[str]:
-    """The empty one comes first, so that it wins a tie."""
+    """Returns the dotted prefixes that all `names` share. The empty prefix comes first, so that it wins a tie."""
     parts = next(iter(names), "").split(".")[:-1]
     prefixes = itertools.accumulate((f"{part}." for part in parts), initial="")
     return [prefix for prefix in prefixes if all(name.startswith(prefix) for name in names)]

@@ -1,6 +1,6 @@
 """The messages of a worker's subscription: nil, or an `Announcement` without its unchanged `head` and `placement`.
 
-Those two take 2 KB or more, and most announcements would repeat one or both to every worker.
+Those two fields take 2 KB or more, and most announcements would repeat one or both to every worker.
 """
 
 from typing import Any
@@ -13,7 +13,7 @@ _OMITTED_FIELDS = ("head", "placement")
 
 
 def encode_announcement(announcement: Announcement | None, previous: Announcement | None) -> bytes:
-    """Returns the message for a subscription whose last one stood for `previous`."""
+    """Returns the message for a subscription whose last announcement was `previous`."""
     if announcement is None or previous is None:
         return msgspec.msgpack.encode(announcement)
     fields = msgspec.structs.asdict(announcement)

@@ -10,7 +10,7 @@ from pullpush.protocol.layout import MAX_TENSOR_COUNT
 
 Text = Annotated[str, Meta(max_length=200)]
 ReplayEnvironment = Annotated[dict[Text, Text], Meta(max_length=32)]
-"""By name: the device, library versions, thread count and instruction set, on which a round's bits depend."""
+"""The device, library versions, thread count and instruction set, on which a round's exact result depends."""
 
 
 def compute_environment_hash(environment: ReplayEnvironment) -> str:
@@ -22,29 +22,29 @@ class ReplayClaim(Struct, frozen=True, kw_only=True):
     """The part of a contribution's header that makes its round repeatable. A replay must reproduce all of it."""
 
     state_hash: Annotated[str, Meta(max_length=64)]
-    """Hash of the `CarriedState` from which the round started. After a reset it is no hash, and servers ignore it."""
+    """Hash of the `CarriedState` from which the round started. Servers ignore it if `is_reset`."""
     batch_count: Annotated[int, Meta(ge=0, le=2**32)]
     is_reset: bool
-    """Whether that state is the initial one, which an auditor builds without the worker."""
+    """Whether the round started from the initial state, which an auditor builds without the worker."""
     rate_sums: Annotated[bytes, Meta(max_length=4 * MAX_TENSOR_COUNT)]
     """float32 [parameter tensor]: the learning rate summed over the steps. Finite and not negative."""
     environment_hash: Annotated[str, Meta(max_length=16)] = ""
     """Only an auditor with the same hash gets this worker's rounds."""
     gain_factor: Annotated[float, Meta(ge=0, le=1e6)] = 1.0
-    """The worker's `Round.gain_factor`. A replay uses the one in its task, which the leader has checked."""
+    """The worker's `Round.gain_factor`. A replay uses the value in its task, which the leader has checked."""
     worker_count: Annotated[int, Meta(ge=0, le=2**20)] = 0
     """The WORLD_SIZE with which the worker's process started. Workers may have been added since."""
 
     local_steps: Annotated[int, Meta(ge=0, le=2**32)] = 0
     """The worker's `Round.local_steps`, which exceeds the commit's if `min_local_steps` was raised in a short round."""
     draw_digest: Annotated[str, Meta(max_length=16)] = ""
-    """Of the global generators after each step. A replay that drew other numbers convicts nobody."""
+    """Digest of the global random generators after each step. A replay with another digest convicts nobody."""
     batch_digest: Annotated[str, Meta(max_length=16)] = ""
-    """Of the first batch. It only explains a mismatch."""
+    """Digest of the first batch, used only to explain a mismatch."""
 
 
 class StateRequest(Struct, frozen=True, kw_only=True):
-    """Tells a worker to send the state from which it started `round` to an auditor, which it dials itself."""
+    """Tells a worker to connect to an auditor, and to send the state from which it started `round`."""
 
     audit_id: int
     round: int
@@ -58,7 +58,7 @@ class AuditOrder(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Leader to one worker, in each announcement of an audited run."""
 
     retained_rounds: tuple[int, ...] = ()
-    """The rounds whose starting states it must keep, beside those of its newest contributions."""
+    """The rounds whose starting states the worker must keep, in addition to those of its newest contributions."""
     must_reset: bool = False
     requests: tuple[StateRequest, ...] = ()
 
@@ -80,11 +80,13 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     outcome: Literal["match", "mismatch", "missing_state", "lost"]
     mismatched_round: int | None = None
     digest: str = ""
-    """With `mismatch`: the hash of what the replay computed in that round. A conviction needs two equal ones."""
+    """With `mismatch`: the hash of the replay's result in that round. A conviction needs two equal digests."""
     correction_sketches: bytes = b""
     """With `match`: float32 tensor sketches of the drift correction with which the last replay ended."""
     cleared_sketch: bytes = b""
-    """With `match` and `needs_cleared_sketch`: the float32 sketch of that update, or nothing if it failed."""
+    """With `match` and `needs_cleared_sketch`: the float32 sketch of the update from the cleared state, or empty if
+    that replay failed.
+    """
     detail: str = ""
     """What differed or failed, for the operator."""
     replay_seconds: float = 0.0
@@ -109,16 +111,16 @@ class AuditStatus(Struct, frozen=True, kw_only=True):
     live_auditors: list[str] = []
     absent_auditors: list[str] = []
     refuted_auditors: list[str] = []
-    """Those that reported a mismatch in a round that another auditor matched. They get no audits until they restart."""
+    """Auditors whose mismatch another auditor has refuted. They get no audits until they restart."""
     running_audit_count: int = 0
     verdict_counts: dict[str, int] = {}
-    """By `AuditEvent.verdict`, in the whole run."""
+    """The number of events of each `AuditEvent.verdict` in the whole run."""
     convicted_workers: list[int] = []
     suspended_workers: list[int] = []
-    """Those that have no weight until an audit passes."""
+    """Workers that have no weight until an audit passes."""
     unaudited_workers: list[int] = []
-    """Those whose shard has had no auditor for so long that the run is degraded."""
+    """Workers whose shard has had no auditor for so long that the run is degraded."""
     auditable_rounds: list[int] = []
-    """Those up to the head that an audit can still replay."""
+    """The committed rounds that an audit can still replay."""
     verified_rounds: list[int] = []
     """By worker index: its newest round that passed an audit, or 0."""

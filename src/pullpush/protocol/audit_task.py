@@ -1,4 +1,4 @@
-"""What the leader sends an auditor. Workers never see these messages."""
+"""The messages from the leader to an auditor. Workers never see them."""
 
 from msgspec import Struct
 
@@ -6,7 +6,7 @@ from pullpush.protocol.messages import ContributionHeader
 
 
 class AuditedContribution(Struct, frozen=True, kw_only=True):
-    """What a worker committed to in one round."""
+    """The claims and hashes of a worker's contribution to one round."""
 
     header: ContributionHeader
     slice_hashes: tuple[str, ...]
@@ -28,6 +28,6 @@ class AuditTask(Struct, frozen=True, kw_only=True):
     """The only host from which the auditor accepts this audit's states."""
     contributions: tuple[AuditedContribution, ...]
     worker_count: int = 0
-    """That of the committed membership, which bounds the one in each claim."""
+    """The committed membership's worker count, which bounds `ReplayClaim.worker_count`."""
     needs_cleared_sketch: bool = False
-    """Whether a match must be followed by the last round from a cleared state: see journal/forged-state.md."""
+    """Whether, after a match, the last round is replayed again from a cleared state. See journal/forged-state.md."""

@@ -14,10 +14,10 @@ from pullpush.protocol.layout import MAX_TENSOR_COUNT, TensorSpec, remove_compil
 
 SAMPLED_CHANNEL_COUNT = 32
 MAX_EPSILON_COUNT = 4
-"""These two limits keep a report within an HTTP header."""
+"""This limit and SAMPLED_CHANNEL_COUNT keep a report within an HTTP header."""
 
 LayerMask = Annotated[bytes, Meta(max_length=MAX_TENSOR_COUNT // 16)]
-"""A result of `pack_mask`, with one bit for each of `list_layers`."""
+"""A result of `pack_mask`, with one bit for each layer of `list_layers`."""
 
 
 @dataclass(frozen=True)
@@ -44,18 +44,18 @@ class BatchNormReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A worker's claims about one round."""
 
     callers: LayerMask = b""
-    """The layers whose buffers it has measured."""
+    """The layers whose buffers the worker has measured."""
     is_calibration: bool = False
-    """Whether its update is zero, and the buffers of `callers` are its own moments under the committed function."""
+    """Whether the update is zero, and the buffers of `callers` are the worker's moments under the committed model."""
     calibration_step_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
-    """The steps of a calibration round. Its header claims at least `min_local_steps`."""
+    """The steps taken in a calibration round, whose header claims at least `min_local_steps`."""
     epsilons: Annotated[
         tuple[tuple[Annotated[float, Meta(gt=0, le=1e6)], LayerMask], ...], Meta(max_length=MAX_EPSILON_COUNT)
     ] = ()
-    """In a calibration: each `eps`, with the layers that have it and that apply their own weight and bias."""
+    """In a calibration round: each `eps`, with a mask of its layers that apply their own weight and bias."""
     first_layer: FirstLayerSample | None = None
     has_centered_inputs: bool | None = None
-    """Its vote, until the fleet has decided."""
+    """The worker's vote on whether the inputs are centered. None once the fleet has decided."""
 
 
 class BatchNormState(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -64,7 +64,7 @@ class BatchNormState(Struct, frozen=True, kw_only=True, omit_defaults=True):
     start: Literal["keep", "reset"] | None = None
     """`run.batch_norm_start` in round 0. Layers that do not fit when they are unfrozen change None to "reset"."""
     unmeasured_layers: tuple[int, ...] = ()
-    """Those that no round has had more than 2f callers of."""
+    """The layers that have not had more than 2f callers in any round."""
     has_centered_inputs: bool | None = None
     undone_step_count: int = 0
     """The median worker's steps in all calibration rounds, by which the end of the run is shorter."""
@@ -77,7 +77,7 @@ class StatisticsPlan(Struct, frozen=True, kw_only=True):
     """Leader to aggregator: how to reduce the layers' buffers in one attempt."""
 
     abstentions: list[bytes]
-    """For each token, the layers in which its row takes no part."""
+    """For each token of the plan, the mask of the layers in which its row is ignored."""
     stride: int
     """The number of workers for which a summary row stands."""
     hostile_row_count: int
@@ -85,7 +85,7 @@ class StatisticsPlan(Struct, frozen=True, kw_only=True):
     is_calibration: bool
 
     def select_rows(self, rows: Iterable[int]) -> "StatisticsPlan":
-        """Returns the plan for an aggregator that holds those contributions."""
+        """Returns the plan for an aggregator that holds the contributions at the indices `rows`."""
         return structs.replace(self, abstentions=[self.abstentions[row] for row in rows])
 
 

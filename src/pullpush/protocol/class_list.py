@@ -11,7 +11,7 @@ from pullpush.files import compute_hash
 MAX_CLASS_COUNT = 4096
 MAX_NAME_BYTES = 100
 MAX_CLASS_LIST_BYTES = MAX_CLASS_COUNT * 128
-"""Bounds the encoded message."""
+"""The largest size of an encoded `ClassList`."""
 
 
 class ClassEntry(NamedTuple):
@@ -25,10 +25,10 @@ class ClassList(Struct, frozen=True):
     """One worker's classes."""
 
     entries: Annotated[tuple[ClassEntry, ...], Meta(max_length=MAX_CLASS_COUNT)]
-    """Sorted. Entries beyond the limits are left out."""
+    """The entries in sorted order, omitting those beyond MAX_CLASS_COUNT or MAX_NAME_BYTES."""
     count: int
     digest: Annotated[str, Meta(max_length=64)]
-    """Like `count`, it covers all entries."""
+    """Hash of all entries. Like `count`, it includes the omitted entries."""
 
     @classmethod
     def from_entries(cls, entries: Iterable[tuple[int, str]]) -> "ClassList":
@@ -39,5 +39,5 @@ class ClassList(Struct, frozen=True):
 
     @property
     def is_complete(self) -> bool:
-        """Whether `entries` leaves nothing out."""
+        """Whether no entry is omitted."""
         return len(self.entries) == self.count

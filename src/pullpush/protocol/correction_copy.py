@@ -1,4 +1,4 @@
-"""A stored drift correction: its round, each segment at 8 bits, and a digest of those and the run id."""
+"""The encoding of a stored drift correction: its round, each segment at 8 bits, and a digest that covers the run id."""
 
 from collections.abc import Iterator
 
@@ -17,7 +17,10 @@ _DIGEST_SIZE = 32
 
 
 def get_copy_period(round_number: int, worker_index: int) -> int:
-    """The periods of the workers are staggered, so that each round carries the same number of copies."""
+    """Returns the index of a worker's copy interval.
+
+    Intervals are staggered, so all rounds carry equally many copies.
+    """
     return (round_number + worker_index) // COPY_INTERVAL
 
 

@@ -31,7 +31,8 @@ class TensorSpec(Struct, frozen=True, omit_defaults=True):
     """One entry of a state dict.
 
     A `parameter` gets the whole algorithm, in float32. A `buffer` gets a coordinate-wise median in its own dtype. A
-    `constant` (a frozen parameter) keeps its value of round 0. A tied entry names the earlier one that it shares.
+    `constant` (a frozen parameter) keeps its value of round 0. `tied_to` names an earlier entry whose storage this
+    entry shares.
     """
 
     name: str
@@ -75,7 +76,7 @@ def is_floating(array: Array) -> bool:
 
 
 class Layout:
-    """Parameters are concatenated as float32 in whole blocks; buffers (by dtype) and constants as bytes."""
+    """The flat layout of a model: float32 parameters in whole blocks, and buffers (by dtype) and constants as bytes."""
 
     def __init__(self, specs: Iterable[TensorSpec]) -> None:
         self.specs = tuple(specs)
@@ -114,7 +115,7 @@ class Layout:
         return np.repeat(np.arange(len(counts), dtype=np.int64), counts)
 
     def get_offset(self, spec: TensorSpec) -> int:
-        """Returns where a tensor starts in the flat array of its kind: in values for a parameter, and else in bytes."""
+        """Returns a tensor's offset in the flat array of its kind: in values for a parameter, otherwise in bytes."""
         return self._offsets[spec.name]
 
     def get_view(self, spec: TensorSpec, storage: Array) -> Array:

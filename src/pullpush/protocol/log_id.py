@@ -7,7 +7,7 @@ class LogId(Struct, frozen=True, order=True):
     """Identifies and orders the etcd clusters of one run. The replicas store the newest, and each cluster its own."""
 
     generation: int
-    """The run's generation when the cluster was registered, since `resume` goes on without some replicas."""
+    """The run's generation when the cluster was registered, since `resume` continues without some replicas."""
     sequence: int
     cluster_id: str
     """etcd's `header.cluster_id`."""

@@ -1,4 +1,4 @@
-"""Who takes part in a run. Every record stores it, so that no single process's cluster file decides it."""
+"""The workers and servers of a run. Every record stores them, so that no single cluster file decides them."""
 
 import itertools
 import zlib
@@ -34,15 +34,15 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
     site_runs: tuple[tuple[str, int], ...]
     """A site and a worker count for each run of consecutive worker indices in one site."""
     shard_sizes: tuple[float, ...] = ()
-    """By worker index; empty if the cluster file gives none."""
+    """The shard size of each worker index; empty if the cluster file gives none."""
     quorum: int
     replicas: tuple[str, ...]
-    """The names of those that count, sorted. They follow `servers` once all of those replicas are ready."""
+    """The sorted names of the voting replicas. They change to match `servers` once all listed replicas are ready."""
     has_default_quorum: bool = False
     revoked_workers: tuple[int, ...] = ()
-    """Those of `run.revoked_workers`, sorted."""
+    """The indices of `run.revoked_workers`, sorted."""
     pacing: Pacing | None = None
-    """Earlier releases stored none."""
+    """None in the records of earlier releases."""
     file_version: tuple[int, int] | None = None
     """Only in the records of releases up to 0.2.3. Its first value is the `run.revision` of their cluster files."""
     version: int = 0
@@ -50,13 +50,13 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
     servers: tuple[ServerSpec, ...] = ()
     """Every server with its address. Releases up to 0.2.3 stored none."""
     roster: Roster | None = None
-    """Releases up to 0.2.3 stored none."""
+    """The host of each worker index. None in the records of releases up to 0.2.3."""
     leaving_replicas: tuple[ServerSpec, ...] = ()
-    """Those that the operator has removed, and that the newest record may still count."""
+    """Replicas that the operator has removed, but that may still vote under the newest record."""
     authority: str = ""
     """See `ServerList.authority`."""
     generation: int = 0
-    """The highest generation of a `pullpush resume` so far, which can give up changes as well as rounds."""
+    """The highest generation of a `pullpush resume` so far, which can discard membership changes as well as rounds."""
     file_ids: tuple[str, ...] = ()
     """The `FileVersion.id` of each version of the cluster file that was applied or superseded, oldest first."""
 
@@ -92,7 +92,7 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return tuple(sorted(spec.name for spec in self.servers if spec.role == "replica"))
 
     def compute_shard_checksum(self) -> int:
-        """Returns a number that changes with `shard_sizes`."""
+        """Returns the CRC-32 of `shard_sizes`."""
         return zlib.crc32(msgspec.msgpack.encode(list(map(float, self.shard_sizes))))
 
     def apply_to(self, config: Config) -> Config:
@@ -112,7 +112,7 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Ballot(NamedTuple):
-    """Identifies and orders the terms of leadership. Unlike the commit log's epochs, `counter` never starts again."""
+    """A Paxos ballot, which orders the terms of leadership. Unlike a commit log's epochs, `counter` never restarts."""
 
     counter: int
     epoch: int
@@ -127,13 +127,13 @@ class AcceptedMembership(Struct, frozen=True):
     """Leader to replica: a membership that is committed once a majority of the replicas have acknowledged it."""
 
     generation: int
-    """That of the rounds that the leader commits."""
+    """The generation of the rounds that the leader commits."""
     ballot: Ballot
     membership: Membership
 
 
 class MembershipConfig:
-    """Set `membership` once it is known. The resolved object is the same until it or the cluster file changes."""
+    """Applies `membership`, once set, to a cluster file. The result is cached until either of them changes."""
 
     def __init__(self) -> None:
         self.membership: Membership | None = None

@@ -21,7 +21,7 @@ _MOVE_REMEDY = "replace fewer servers at a time, or stop these servers first"
 
 
 def plan_file_change(committed: Membership, versions: Sequence[FileVersion], config: Config) -> Membership:
-    """Returns `committed` with the edits that `versions` have since the last one that it has applied.
+    """Returns `committed` with the edits of `versions` since the last version that it has applied.
 
     A setting that was not edited keeps the run's value. Raises RefusedError if the edit is invalid, or if it started
     from a file that another operator has replaced. `config` gives the algorithm's settings.
@@ -146,7 +146,10 @@ def _find_server_problem(committed: Membership, changed: Membership) -> str | No
 
 
 def _list_lost_servers(committed: Membership, changed: Membership) -> set[str]:
-    """Returns the servers that stop counting at their addresses at once. A removed replica counts until a record."""
+    """Returns the servers that stop voting at their addresses at once.
+
+    A removed replica votes until the next record.
+    """
     addresses = {spec.name: spec.address for spec in (*changed.servers, *changed.leaving_replicas)}
     return {spec.name for spec in committed.servers if addresses.get(spec.name) != spec.address}
 
@@ -181,7 +184,7 @@ def check_absent_copies(committed: Membership, changed: Membership, copies: Roun
             "majority",
             f"no answering replica has {describe_rounds(rounds)}, so moving {', '.join(sorted(names))} may drop the "
             "last copy; start it at its present address until the others have copied them. If its directory moves "
-            "with it, or is lost for good, repeat `pullpush init` with --allow-missing-rounds",
+            "with it, or is permanently lost, repeat `pullpush init` with --allow-missing-rounds",
         )
 
 
@@ -203,13 +206,13 @@ def plan_replica_change(
     ready_names: Collection[str],
     copies: RoundCopies,
 ) -> tuple[Membership, str | None]:
-    """Returns `membership` with the replicas that the next record may have, and why those are not the listed ones.
+    """Returns `membership` with the replicas that the next record may have, and why they differ from `servers`.
 
-    `voters` are the replicas of the newest record, and `record_names` all that store it.
+    `voters` are the replicas of the newest record, and `record_names` are all replicas that store that record.
     """
     listed = membership.list_replica_servers()
     problem = None
-    # A replica that missed the change would not know of the added ones, and could confirm old disks without them.
+    # A replica that missed the change would not know the added replicas, and could confirm old disks without them.
     if set(listed) != set(voters) and (waiting := sorted(set(listed).difference(ready_names))):
         problem = f"the replicas change once {', '.join(waiting)} can be reached and have caught up"
     elif not ReplicaSets.from_names(voters).has_majority(listed):
@@ -225,7 +228,7 @@ def plan_replica_change(
 def apply_moves(membership: Membership, authority: str, config: Config, versions: Sequence[FileVersion]) -> Membership:
     """Returns `membership` with the newer addresses of `config`, which has the servers that this process has learned.
 
-    Under another `authority` it takes all of them. If the operator's versions are new too, they start afresh.
+    Under another `authority` it takes every address, and clears `file_ids` if none of `versions` is among them.
     """
     is_other_authority = membership.authority != authority
 

@@ -17,7 +17,7 @@ from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.training_metrics import MetricValues
 
-PROTOCOL_VERSION = 9
+PROTOCOL_VERSION = 10
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
 RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]
@@ -31,9 +31,9 @@ class Placement(Struct, frozen=True):
     sites: dict[str, list[str]] = {}
     """The aggregator that each site's workers and replicas use."""
     owners: list[str] = []
-    """The aggregator that combines the sites."""
+    """The aggregator that adds up the site sums of each slice."""
     incarnations: dict[str, str] = {}
-    """Changes when an aggregator restarts, so that workers send their slices again."""
+    """A random id per aggregator, which changes on a restart so that workers resend their slices."""
     is_gathered: bool = False
     """Whether the rule is coordinate-wise, so that all workers upload to the owners."""
 
@@ -49,7 +49,7 @@ class Announcement(Struct, frozen=True, kw_only=True):
     log_id: LogId = NO_LOG_ID
     """The commit log that issued `epoch`. Epochs start again in a new etcd cluster."""
     generation: int = 0
-    """Grows when the operator resumes the run, which is the only time that `head` may go back."""
+    """Increases with each `pullpush resume`, which is the only event that may move `head` backward."""
     head: Commit
     sealed_nonce: str | None = None
     """The nonce of the receiving worker's newest contribution that is in a commit."""
@@ -64,13 +64,13 @@ class Announcement(Struct, frozen=True, kw_only=True):
     """The indices that are drained, or whose host is revoked."""
     failure: str | None = None
     shard_checksum: int | None = None
-    """That of the open round's membership. A worker that knows another one asks `/join` for the shard sizes."""
+    """Checksum of the open round's shard sizes. A worker with another checksum reloads the sizes from `/join`."""
     has_other_schedule: bool = False
     """Whether the receiving worker's `schedule_digest` was outvoted in round `head.round`."""
     site: str | None = None
     """The receiving worker's site in the open round's membership, which overrides that of its cluster file."""
     resumption: Resumption | None = None
-    """The decision of `generation`, unless that is 0."""
+    """The `pullpush resume` that started `generation`; None in generation 0."""
     class_conflict: str | None = None
     """How the receiving worker's class list contradicts the others'. It is sent once."""
     audit: AuditOrder | None = None
@@ -85,20 +85,20 @@ class JoinReply(Struct, frozen=True):
     commits: list[Commit]
     membership: Membership
     auditor_environments: tuple[ReplayEnvironment, ...] = ()
-    """Those of the auditors that can read the receiving worker's shard. The worker's own must be among them."""
+    """The environments of the auditors that can read the receiving worker's shard. The worker's must be among them."""
 
 
 class Assignment(Struct, frozen=True, kw_only=True):
     """Leader to a launcher: the workers that it must run."""
 
     hosts: dict[int, str]
-    """By worker index: the host as which it runs."""
+    """The host name under which each worker index runs."""
     worker_count: int
     quorum: int
     is_waiting: bool
-    """Whether it may get further indices, as a spare does."""
+    """Whether the launcher may get further indices, as a spare does."""
     report_seconds: float
-    """The time until its next report is due."""
+    """The time until the launcher's next report is due."""
 
 
 class ContributionHeader(Struct, frozen=True, kw_only=True):
@@ -122,7 +122,7 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     replay: ReplayClaim | None = None
     """Required in an audited run."""
     metrics: MetricValues = {}
-    """From `log_metrics`. A replay does not compare them."""
+    """The values from `log_metrics`. A replay does not compare them."""
 
     @property
     def loop_seconds(self) -> float:
@@ -139,9 +139,9 @@ class WorkerReport(Struct, frozen=True):
     """From the worker's last step in `round` until now."""
     discarded_seconds: Seconds = 0.0
     aggregator: str = ""
-    """The one that is unreachable."""
+    """With `unreachable`: the aggregator's name."""
     classes: ClassList | None = None
-    """Every coordinator gets it, so that a new leader has all votes."""
+    """With `classes`: the worker's class list. Every coordinator gets it, so that a new leader has all votes."""
 
 
 class Receipt(Struct, frozen=True, array_like=True):
@@ -155,7 +155,7 @@ class Receipt(Struct, frozen=True, array_like=True):
     squared_norms: bytes
     tensor_sketches: bytes
     host: str = ""
-    """The one that uploaded it. The slice counts only while that host has the index."""
+    """The host that uploaded the slice. The slice counts only while that host has the worker's index."""
     payload_hash: str = ""
     """In an audited run: the hash of the slice as it was received."""
 
@@ -197,17 +197,28 @@ class ReduceResult(Struct, frozen=True, array_like=True):
     error: str = ""
 
 
+class AggregateSketch(Struct, frozen=True, array_like=True):
+    """Aggregator to leader, in an audited run: the sketch of one slice of an aggregate, as workers decode it."""
+
+    round: int
+    attempt: str
+    slice_index: int
+    tensor_sketches: bytes
+    """float32 [tensor that overlaps the slice, TENSOR_SKETCH_SIZE]"""
+
+
 class AggregatorReport(Struct, frozen=True):
-    """Aggregator to leader. An empty one is a heartbeat."""
+    """Aggregator to leader. An empty report is a heartbeat."""
 
     incarnation: str
     receipts: list[Receipt] = []
     refusals: list[Refusal] = []
     results: list[ReduceResult] = []
+    sketches: list[AggregateSketch] = []
 
 
 class AggregatorOrder(Struct, frozen=True):
-    """Leader to aggregator. The first one on a connection has the manifest. The membership is sent when it changes."""
+    """Leader to aggregator. A connection's first order has the manifest. The membership is sent when it changes."""
 
     announcement: Announcement
     manifest: Manifest | None = None
@@ -228,7 +239,10 @@ class SumTable(Struct, frozen=True, kw_only=True):
 
 
 class StateDelta(Struct, frozen=True):
-    """A rule's state, given that of `parent_id`. `exact` is compressed, or without tables the whole state."""
+    """A rule's state, relative to the state of `parent_id`.
+
+    Without `tables`, `exact` is the whole uncompressed state.
+    """
 
     exact: bytes
     parent_id: AttemptId | None = None
@@ -246,7 +260,7 @@ class PrepareRequest(Struct, frozen=True, kw_only=True):
 
 
 class RuleStateRequest(Struct, frozen=True):
-    """Leader to replica, beside a `PrepareRequest`: fsync the rule's state after that attempt."""
+    """Leader to replica, concurrently with a `PrepareRequest`: fsync the rule's state after that attempt."""
 
     parent: Record
     attempt: str
@@ -273,9 +287,9 @@ class Acknowledgement(Struct, frozen=True):
     """Replica to leader: it has stored a record, a promise or a membership."""
 
     incarnation: str
-    """Differs after a restart, in which the replica may have lost its disk."""
+    """A random id that changes on a restart, in which the replica may have lost its disk."""
     moves: tuple[ServerSpec, ...] = ()
-    """Those of its `ServerList`, which show whether another reply is from a host that was replaced."""
+    """The replica's `ServerList.moves`, which show whether another reply is from a replaced host."""
 
 
 class RunFailure(Struct, frozen=True):
@@ -287,7 +301,7 @@ class RunFailure(Struct, frozen=True):
     retry_count: int = 0
     """How many earlier failures of this round the operator has cleared."""
     is_cleared: bool = False
-    """Whether the operator has cleared this one. The entry stays, so that it supersedes the copies on old disks."""
+    """Whether the operator has cleared this failure. The entry stays, so that it supersedes the copies on old disks."""
 
     @property
     def version(self) -> tuple[int, bool]:
@@ -304,48 +318,48 @@ class MembershipChange(Struct, frozen=True):
 
 
 class ReplicaStatus(Struct, frozen=True):
-    """A replica's newest record. Its answer counts toward a majority only if `is_ready`."""
+    """A replica's newest record and state. The status counts toward a majority only if `is_ready`."""
 
     head: Record | None
     is_ready: bool
     problem: str | None
     free_bytes: int
     is_loaded: bool = True
-    """False until it has read its disk. Until then, a `head` of None does not mean that the disk is empty."""
+    """False until the replica has read its disk. Until then, a `head` of None does not mean that the disk is empty."""
     missing_rounds: tuple[tuple[int, int], ...] = ()
-    """The first and the last round of each range up to `head` whose aggregates or snapshots it has yet to copy."""
+    """The first and last round of each range up to `head` whose aggregates or snapshots are not copied yet."""
     retention: Retention = NO_RETENTION
-    """The rounds that it has deleted. They are not in `missing_rounds`."""
+    """The rounds that the replica has deleted. They are not in `missing_rounds`."""
     is_diverged: bool = False
-    """Whether it holds rounds that the run did not continue from. It then takes no part until it is emptied."""
+    """Whether the replica holds rounds that the run did not continue from. It is then excluded until it is emptied."""
     is_resumed: bool = False
-    """Whether `pullpush resume` named its head since it started."""
+    """Whether `pullpush resume` has named this head since the replica started."""
     resumption: Resumption = NO_RESUMPTION
     held_generations: tuple[int, ...] = ()
-    """Those of the resumptions for which it holds its head, or held it until it stored the decision."""
+    """The generations of the resumptions for which the replica holds its head, or held it until they were final."""
     dropped_generations: frozenset[int] = frozenset()
-    """Those of the resumptions that it once stored, and then found overtaken."""
+    """The generations of the resumptions that the replica stored and later dropped as overtaken."""
     revoked: frozenset[Revocation] = frozenset()
     filter_id: AttemptId | None = None
-    """The newest committed round whose rule state it holds."""
+    """The newest committed attempt whose rule state the replica holds."""
     proposed_membership: Membership | None = None
-    """What its cluster file says, until the run has a membership with servers."""
+    """The membership of the replica's cluster file, until the run has committed a membership with servers."""
     file_revision: int = 0
-    """The `run.revision` of its cluster file."""
+    """The `run.revision` of the replica's cluster file."""
     server_list: ServerList = ServerList()
     listed_servers: tuple[ServerSpec, ...] = ()
-    """The replicas and etcd members that it expects. Its own entry has the address with which it started."""
+    """The replicas and etcd members that the replica knows. Its own entry has the address with which it started."""
     ready_move_count: int | None = None
-    """The `move_count` of its entry when its directory was last ready, or None if that never was."""
+    """The `move_count` of the replica's entry when its directory was last ready, or None if it never was."""
     marked_position: tuple[int, int] | None = None
-    """The `position` of its head when it was last ready, from a file outside its data directory."""
+    """The head's `position` when the replica was last ready, from the head marker outside its data directory."""
     has_heard_peers: bool = True
-    """False until every replica that runs, and can reach it, has had time to introduce itself."""
+    """False until every running peer that can reach the replica has had time to send its server list."""
     log_id: LogId = NO_LOG_ID
-    """The only commit log that it reads, and takes records from."""
+    """The only commit log that the replica reads and accepts records from."""
     failure: RunFailure | None = None
     promised: Ballot = NO_BALLOT
-    """It takes no record and no membership from a leader with a lower ballot."""
+    """The replica accepts no record or membership from a leader with a lower ballot."""
     accepted: AcceptedMembership | None = None
 
     @property
@@ -354,21 +368,21 @@ class ReplicaStatus(Struct, frozen=True):
         return self.head.round if self.head else -1
 
     def has_dropped(self, generation: int) -> bool:
-        """Returns whether it has dropped the resumption of `generation`, and has not learned of it again."""
+        """Returns whether the replica has dropped the resumption of `generation`, and has not learned it again."""
         return generation in self.dropped_generations and not self.resumption.knows_generation(generation)
 
 
 class HostStates(Struct, frozen=True, kw_only=True):
-    """The worker hosts that may need the operator's attention. Each dictionary has their indices in that state."""
+    """The worker hosts that may need the operator's attention. Each dictionary maps a host to its affected indices."""
 
     absent: dict[str, list[int]] = {}
-    """Not connected to the leader. A spare that does not report has no indices."""
+    """Hosts that are not connected to the leader. A spare that does not report has no indices."""
     hung: dict[str, list[int]] = {}
-    """Connected, but missing from the last two rounds or from an overdue one."""
+    """Hosts that are connected, but missed the last two rounds or have not delivered to an overdue round."""
     spare: list[str] = []
-    """Waiting, and able to take over another index."""
+    """Spares that are waiting, and able to take over another index."""
     taken_over: dict[str, list[int]] = {}
-    """In place of the host that the cluster file lists."""
+    """Hosts that run an index instead of the host that the cluster file lists."""
     drained: dict[str, list[int]] = {}
     revoked: list[str] = []
 
@@ -386,17 +400,17 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     worker_count: int
     contribution_count: int
     connected_workers: dict[str, int]
-    """By site."""
+    """The number of connected workers in each site."""
     unreachable_servers: list[str]
     revoked: list[int]
     remaining_seconds: float | None
     """Estimated time to the final commit."""
     hosts: HostStates = HostStates()
     membership_problem: str | None = None
-    """Why an edit of the cluster file is not in force."""
+    """Why an edit of the cluster file has not been applied."""
     failed_after_round: int | None = None
     """The last round of a failed run, if the leader could not confirm `head`."""
     audits: AuditStatus | None = None
     """Present in an audited run."""
     slow_servers: dict[str, str] = {}
-    """By name: the measurement for which the leader has stopped using a server that still answers."""
+    """By server name: the measurement for which the leader has stopped using a server that still answers."""

@@ -19,9 +19,10 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.training_metrics import MetricSummary
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """Version 2 has calibration rounds, which a reader of version 1 would take for outer steps. Version 3 has codes of
-3 bits, another quantizer and audits. Version 4 has deleted rounds, and deltas of the rule's state."""
+3 bits, another quantizer and audits. Version 4 has deleted rounds, and deltas of the rule's state. Version 5
+has `Evidence.aggregate_estimate` in the audited rule's state."""
 
 
 class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -31,7 +32,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     run_id: str
     tensors: tuple[TensorSpec, ...]
     slice_count: int
-    """Slices of the parameters. Each of `channels` that is not empty for this model follows as one more."""
+    """The number of slices of the parameters. Each nonempty channel adds one more slice."""
     download_bits: int
     snapshot_interval: int
     settings: dict[str, Any]
@@ -115,14 +116,14 @@ class Commit(Struct, frozen=True, kw_only=True):
     parent_hash: str
     """The `model_hash` of the previous round; empty in round 0."""
     parent_attempt: str = ""
-    """Tells apart two attempts that gave the same model."""
+    """Distinguishes two attempts that gave the same model."""
     model_hash: str
     aggregate_hashes: tuple[str, ...] = ()
     outer_rate: float = 0.0
     outer_momentum: float = 0.0
     spread: float = 0.0
     schedule_round: int = 0
-    """Completed rounds of the schedule. Skipping for `finish_by` puts it ahead of `round`, and calibration behind."""
+    """The completed rounds of the schedule. Skips for `finish_by` put it ahead of `round`, and calibrations behind."""
     next_local_steps: int | None = None
     """The steps of the next round, if `finish_by` leaves no time for `run.local_steps`."""
     is_final: bool = False
@@ -131,7 +132,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     batch_norm: BatchNormState | None = None
     """None if no layer trains on the fleet's statistics. Releases up to 0.2.3 stored none."""
     correction_factor: float = 1.0
-    """Each sealed worker multiplies its drift correction by it before it absorbs this round's aggregate."""
+    """The factor by which each sealed worker scales its drift correction before it absorbs this round's aggregate."""
 
     @property
     def id(self) -> AttemptId:
@@ -156,11 +157,11 @@ class SealedContribution(Struct, frozen=True, array_like=True):
     steps: int
     train_seconds: float
     trust: float
-    """The part of its nominal weight that the rule left it, from 0 (filtered) to 1."""
+    """The fraction of its nominal weight that the rule gave the contribution, from 0 (filtered) to 1."""
     nonce: str = ""
-    """Tells the worker which of its contributions this was."""
+    """Identifies which of the worker's contributions was sealed."""
     lowest_trust: float | None = None
-    """The lowest such part in any tensor. Releases up to 0.2.3 stored none."""
+    """The lowest `trust` in any tensor. Releases up to 0.2.3 stored none."""
     clipped_step_count: int = 0
     """The worker's claim of how many of its steps it clipped as outliers."""
 
@@ -170,7 +171,7 @@ class PauseTotals(Struct, frozen=True):
 
     seconds: float = 0.0
     longest_seconds: float = 0.0
-    """Of any one round."""
+    """The largest total in any one round."""
     step_count: int = 0
     """The median worker's steps in the same rounds."""
 
@@ -199,25 +200,25 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     earlier_nonces: dict[int, str] = {}
     """For each worker that is not in `sealed`, the nonce of its newest contribution in an earlier round."""
     revoked: tuple[int, ...] = ()
-    """The indices whose host is revoked or convicted. An index leaves them when another host takes it over."""
+    """The indices whose host is revoked or convicted. An index is removed when another host takes it over."""
     revocations: tuple[Revocation, ...] = ()
-    """Releases up to 0.2.3 stored none, and revoked indices; see `get_revocations`."""
+    """The revoked hosts. Releases up to 0.2.3 stored only `revoked`; see `get_revocations`."""
     next_deadline_seconds: float | None = None
     pauses: PauseTotals = NO_PAUSES
-    """Releases up to 0.2.3 stored none."""
+    """The script's pauses up to this round. Releases up to 0.2.3 stored none."""
     audit_events: tuple[AuditEvent, ...] = ()
     unaudited_workers: tuple[int, ...] = ()
-    """Those whose shard has had no auditor for so long that the run is degraded."""
+    """Workers whose shard has had no auditor for so long that the run is degraded."""
     metrics: dict[str, MetricSummary] = {}
-    """What the sealed workers passed to `log_metrics`."""
+    """Summaries of the values that the sealed workers passed to `log_metrics`."""
     manifest: Manifest | None = None
     """Present in round 0."""
     membership: Membership | None = None
-    """In force for this round. Release 0.1.0 stored none."""
+    """The membership of this round. Release 0.1.0 stored none."""
     previous_replicas: tuple[str, ...] = ()
-    """Present if this round changes the replicas. It is then stored on a majority of these too."""
+    """The old replicas, if this round changes them. The round is then also stored on a majority of the old set."""
     generation: int = 0
-    """That of the operator's newest `Resumption` before this round, or 0."""
+    """The generation of the operator's newest `Resumption` before this round, or 0."""
 
     @property
     def excluded_workers(self) -> set[int]:
@@ -232,7 +233,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def position(self) -> tuple[int, int]:
-        """Orders records: one from after a resumption supersedes any that the operator gave up."""
+        """Orders records. A record from after a resumption supersedes any that the resumption discarded."""
         return self.generation, self.round
 
     @property
@@ -252,13 +253,13 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class Resumption(Struct, frozen=True):
-    """The operator's decision to go on from `last_round`, which is -1 to start anew. It is final."""
+    """The operator's final decision to continue from `last_round`, which is -1 to start anew."""
 
     generation: int
-    """Identifies the decision. It exceeds every generation that was known when it was made by a random amount."""
+    """Identifies the decision. It exceeds every generation known at that time by a random amount."""
     last_round: int
     head_generation: int = 0
-    """That of the record of `last_round`."""
+    """The generation of the record of `last_round`."""
     superseded: frozenset[int] | None = None
     """The generations that this decision replaces. Earlier releases stored none, and replaced every smaller one."""
 
@@ -269,19 +270,19 @@ class Resumption(Struct, frozen=True):
         return generation in self.superseded
 
     def knows_generation(self, generation: int) -> bool:
-        """Returns whether `generation` is that of this decision or of one that it supersedes."""
+        """Returns whether `generation` is this decision's, or is superseded by it."""
         return generation == self.generation or self.supersedes(generation)
 
-    def gives_up(self, record: Record | None) -> bool:
-        """Returns whether `record` is from before this decision, and is neither its head nor an ancestor of that."""
-        return record is not None and self.gives_up_position(*record.position)
+    def discards_record(self, record: Record | None) -> bool:
+        """Returns whether `record` predates this decision, and is neither its `last_round` nor an ancestor of it."""
+        return record is not None and self.discards_position(*record.position)
 
-    def gives_up_position(self, generation: int, round_number: int) -> bool:
-        """Returns `gives_up` for a record with this position."""
+    def discards_position(self, generation: int, round_number: int) -> bool:
+        """Returns `discards_record` for a record with this position."""
         return self.supersedes(generation) and (round_number > self.last_round or generation > self.head_generation)
 
     def add_superseded(self, generations: Iterable[int]) -> "Resumption":
-        """Returns this decision as one that also supersedes `generations`."""
+        """Returns a copy of this decision that also supersedes `generations`."""
         known = frozenset(generations)
         if all(map(self.knows_generation, known)):
             return self
@@ -292,7 +293,7 @@ NO_RESUMPTION = Resumption(0, -1)
 
 
 class RoundTimings(Struct, frozen=True, kw_only=True):
-    """Where a round's time went. Stored without fsync after the commit, so a crash can leave a round without it."""
+    """The durations of a round's phases. Stored without fsync after the commit, so a crash can lose them."""
 
     round: int
     worker_count: int
@@ -309,4 +310,4 @@ class RoundTimings(Struct, frozen=True, kw_only=True):
     site_bytes: dict[str, int]
     """Payload bytes that left each site."""
     attempt: str = ""
-    """That of the round's commit. Releases up to 0.2.0 stored none."""
+    """The attempt of the round's commit. Releases up to 0.2.0 stored none."""

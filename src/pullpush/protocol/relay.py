@@ -25,12 +25,12 @@ class RelayMember(Struct, frozen=True):
 
     worker: int
     file_name: str
-    """`Identity.file_name` of its certificate."""
+    """`Identity.file_name` of the member's certificate."""
     address: str
-    """The source of its request, as the aggregator observed it."""
+    """The source address of the member's request, as the aggregator observed it."""
     port: int
     is_active: bool = False
-    """Whether it has uploaded to this round, and so fetches a share of the pieces."""
+    """Whether the member has uploaded to this round, and so fetches a share of the pieces."""
 
 
 def compute_digest(piece: bytes | memoryview) -> bytes:

@@ -35,7 +35,7 @@ class ReplicaSets:
 
     @classmethod
     def from_record(cls, record: Record | None, config: Config) -> "ReplicaSets":
-        """Returns the sets that store `record`. The cluster file stands in until a record has a membership."""
+        """Returns the sets that store `record`, or the cluster file's replicas if it has no membership."""
         if record and record.membership:
             return cls.from_names(record.membership.replicas, record.previous_replicas)
         return cls.from_names([replica.name for replica in config.get_servers("replica")])
@@ -55,14 +55,14 @@ class ReplicaSets:
 
 
 def find_newest_record(records: Iterable[Record | None]) -> Record | None:
-    """Returns the record that supersedes the others. Of several at one position, it is the most frequent."""
+    """Returns the record with the highest position. A tie goes to the most frequent attempt."""
     present = list(filter(None, records))
     attempts = [record.commit.attempt for record in present]
     return max(present, key=lambda record: (record.position, attempts.count(record.commit.attempt)), default=None)
 
 
 def _get_resumption(status: ReplicaStatus, overtaken: Collection[int] = ()) -> Resumption:
-    """Returns the decision that a replica follows. Its head stands in for a decision that it has not stored."""
+    """Returns the resumption that a replica follows, inferred from its head if the replica has not stored it."""
     head = status.head
     stored = NO_RESUMPTION if status.resumption.generation in overtaken else status.resumption
     if head is None or stored.knows_generation(head.generation):
@@ -71,7 +71,7 @@ def _get_resumption(status: ReplicaStatus, overtaken: Collection[int] = ()) -> R
 
 
 def _has_held_head(status: ReplicaStatus, resumption: Resumption) -> bool:
-    """Returns whether a replica has kept the promise that it made for `resumption`. Earlier releases stored none."""
+    """Returns whether a replica has kept its hold for `resumption`. Earlier releases stored no holds."""
     return resumption.generation in status.held_generations or (
         resumption.superseded is None and status.resumption == resumption
     )
@@ -80,39 +80,39 @@ def _has_held_head(status: ReplicaStatus, resumption: Resumption) -> bool:
 def _is_overtaken(
     config: Config, statuses: Mapping[str, ReplicaStatus], resumption: Resumption, *, is_certain: bool = True
 ) -> bool:
-    """Returns whether a majority may have committed rounds that `resumption` gives up, and no round follows it.
+    """Returns whether a majority may have committed rounds that `resumption` discards, and no round follows it.
 
-    One of that majority has then lost its hold with its disk. Without `is_certain`, absent replicas count as part of
-    it. See journal/bugs/loss-20-overtaken-resume.md.
+    A replica of that majority must then have lost its hold with its disk. Without `is_certain`, absent replicas count
+    as part of the majority. See journal/bugs/loss-20-overtaken-resume.md.
     """
     heads = {name: status.head for name, status in statuses.items() if status.head}
     if any(head.generation == resumption.head_generation for head in heads.values()):
-        # A round follows the decision before this one, so the generations that it replaced can never win again.
+        # A round follows the previous resumption, so the generations that it replaced can never win again.
         heads = {name: head for name, head in heads.items() if head.generation >= resumption.head_generation}
-    given_up = {name: head for name, head in heads.items() if resumption.gives_up(head)}
+    discarded = {name: head for name, head in heads.items() if resumption.discards_record(head)}
     has_successor = any(head.generation == resumption.generation for head in heads.values())
-    if has_successor or all(statuses[name].is_diverged for name in given_up):
+    if has_successor or all(statuses[name].is_diverged for name in discarded):
         return False
-    kept = [head for name, head in heads.items() if name not in given_up]
+    kept = [head for name, head in heads.items() if name not in discarded]
     replica_sets = ReplicaSets(
         frozenset().union(
             *(
                 ReplicaSets.from_record(find_newest_record(records), config).sets
-                for records in (given_up.values(), kept or given_up.values())
+                for records in (discarded.values(), kept or discarded.values())
             )
         )
     )
     loaded_names = {name for name, status in statuses.items() if status.is_loaded}
     if is_certain and not replica_sets.names <= loaded_names:
-        return replica_sets.has_majority(given_up)
-    held_names = {name for name in loaded_names - given_up.keys() if _has_held_head(statuses[name], resumption)}
+        return replica_sets.has_majority(discarded)
+    held_names = {name for name in loaded_names - discarded.keys() if _has_held_head(statuses[name], resumption)}
     return replica_sets.has_majority(replica_sets.names - held_names)
 
 
 def _find_resumption(
     config: Config, statuses: Mapping[str, ReplicaStatus], overtaken: Collection[int]
 ) -> Resumption | None:
-    """Returns the decision that supersedes the others, or that a majority of ready replicas follow, if there is one."""
+    """Returns the resumption that supersedes the others or that a majority of ready replicas follow, or None."""
     followed = {name: _get_resumption(status, overtaken) for name, status in statuses.items()}
     generations = {resumption.generation for resumption in followed.values()}
     all_generations = generations.union(*(resumption.superseded or () for resumption in followed.values()))
@@ -122,7 +122,7 @@ def _find_resumption(
     for generation in newest:
         holders = [name for name in followed if followed[name].generation == generation]
         resumption = min((followed[name] for name in holders), key=lambda other: other.head_generation)
-        heads = [statuses[name].head for name in holders if not resumption.gives_up(statuses[name].head)]
+        heads = [statuses[name].head for name in holders if not resumption.discards_record(statuses[name].head)]
         replica_sets = ReplicaSets.from_record(find_newest_record(heads), config)
         if len(newest) == 1 or replica_sets.has_majority([name for name in holders if statuses[name].is_ready]):
             return resumption.add_superseded(all_generations)
@@ -130,7 +130,7 @@ def _find_resumption(
 
 
 def _is_replaced(name: str, status: ReplicaStatus, server_list: ServerList) -> bool:
-    """Returns whether `server_list` has another address for replica `name` than the one at which it answered."""
+    """Returns whether replica `name` answered from another address than the one in `server_list`."""
     return any(
         spec.address != server_list.resolve_entry(spec).address for spec in status.listed_servers if spec.name == name
     )
@@ -152,7 +152,7 @@ def find_newest_accepted(
 
 
 def _rank_generation(generation: int, resumption: Resumption) -> tuple[bool, int]:
-    """A resumption can supersede a higher generation, if neither knew of the other."""
+    """Ranks the current generation first, since it can supersede a higher one if neither knew of the other."""
     return generation == resumption.generation, generation
 
 
@@ -165,47 +165,52 @@ class ReplicaView:
         lists = [status.server_list for status in statuses.values()] or [ServerList()]
         self.server_list = functools.reduce(ServerList.merge_list, lists)
         self._replaced_names = {name for name in statuses if _is_replaced(name, statuses[name], self.server_list)}
-        """A host that was replaced cannot speak for its replacement's rounds, so these count as absent."""
+        """Replicas that answered from a replaced host. They count as absent, as they lack the replacement's rounds."""
         statuses = self._current_statuses = {
             name: status for name, status in statuses.items() if name not in self._replaced_names
         }
         stored = {status.resumption for status in statuses.values()} - {NO_RESUMPTION}
         self.overtaken_generations = {other.generation for other in stored if _is_overtaken(config, statuses, other)}
-        """Those of the decisions that no longer count."""
+        """The generations of the resumptions that are void, because a majority committed rounds without them."""
         resumption = _find_resumption(config, statuses, self.overtaken_generations)
         self.resumption = resumption or NO_RESUMPTION
         self.valid = {
             name: status
             for name, status in statuses.items()
-            if not status.is_diverged and not self.resumption.gives_up(status.head)
+            if not status.is_diverged and not self.resumption.discards_record(status.head)
         }
-        """Without the replicas that hold rounds which the run does not continue from."""
+        """The statuses, except those of replicas that hold rounds which the run does not continue from."""
         self.newest_head = find_newest_record(status.head for status in self.valid.values())
-        if self.resumption.gives_up(known_head):
+        if self.resumption.discards_record(known_head):
             known_head = None
         self.replica_sets = ReplicaSets.from_record(find_newest_record([known_head, self.newest_head]), config)
-        self.is_disputed = resumption is None or self._has_rival_heads(known_head)
-        """Whether the replicas hold two histories, and nothing tells which is the run's. None is ready then."""
+        self.is_disputed = resumption is None or self._has_conflicting_heads(known_head)
+        """Whether the replicas hold two histories, and neither is provably the run's. No replica is ready then."""
         self.ready = {
             name: status for name, status in self.valid.items() if self._is_ready(status) and not self.is_disputed
         }
 
-    def _has_rival_heads(self, known_head: Record | None) -> bool:
-        """Of two records of the newest round, makes `newest_head` a majority's, or else `known_head`'s."""
+    def _has_conflicting_heads(self, known_head: Record | None) -> bool:
+        """Returns whether the newest round has two records, and neither a majority nor `known_head` selects one.
+
+        Sets `newest_head` to the record that `known_head` selects, if no majority has one.
+        """
         if (newest := self.newest_head) is None:
             return False
         heads = {name: status.head for name, status in self.valid.items() if status.head}
-        rivals = {head.commit.attempt: head for head in heads.values() if head.position == newest.position}
-        if len(rivals) == 1 or self.replica_sets.has_majority([name for name in heads if heads[name] == newest]):
+        conflicts = {head.commit.attempt: head for head in heads.values() if head.position == newest.position}
+        if len(conflicts) == 1 or self.replica_sets.has_majority([name for name in heads if heads[name] == newest]):
             return False
-        named = known_head and (rivals.get(known_head.commit.attempt) or rivals.get(known_head.commit.parent_attempt))
+        named = known_head and (
+            conflicts.get(known_head.commit.attempt) or conflicts.get(known_head.commit.parent_attempt)
+        )
         self.newest_head = named or newest
         return named is None
 
     def is_obsolete(self, logged: Record | None) -> bool:
-        """Returns whether the log's head was given up, or follows a dropped decision and can reach no replica."""
+        """Returns whether the log's head was discarded, or follows a dropped resumption that no replica accepts."""
         if logged is None or self.resumption.knows_generation(logged.generation):
-            return self.resumption.gives_up(logged)
+            return self.resumption.discards_record(logged)
         statuses = self.statuses.values()
         return (
             not self.list_absent()
@@ -224,29 +229,32 @@ class ReplicaView:
             )
 
     def _is_ready(self, status: ReplicaStatus) -> bool:
-        """An empty replica took its proof from its own cluster file, so that has to name the run's replicas."""
+        """Returns `is_ready`.
+
+        An empty replica's proof used its own cluster file, which must name the run's replicas.
+        """
         if status.head is None and status.listed_servers:
             return status.is_ready and self.replica_sets.names <= _list_replica_names(status)
         return status.is_ready
 
     @property
     def listed_names(self) -> frozenset[str]:
-        """The run's replicas, and any further one that a replica expects: old disks may predate their addition."""
+        """The run's replicas, and any other that some replica lists, since old disks may predate an addition."""
         return self.replica_sets.names.union(*map(_list_replica_names, self.statuses.values()))
 
     @property
     def resumable_round(self) -> int:
-        """The round that the operator has to name to go on with these replicas alone."""
+        """The round that the operator must give `pullpush resume` to continue with these replicas alone."""
         return self.newest_head.round if self.newest_head else 0
 
     @property
     def is_resumed(self) -> bool:
-        """Whether the operator has told a majority of the replicas to go on without the others."""
+        """Whether the operator has told a majority of the replicas to continue without the others."""
         return self.has_majority(lambda status: status.is_resumed)
 
     @property
     def may_be_overtaken(self) -> bool:
-        """Whether the absent replicas could show that `resumption` no longer counts."""
+        """Whether the absent replicas could show that `resumption` is void."""
         return _is_overtaken(self._config, self._current_statuses, self.resumption, is_certain=False)
 
     @property
@@ -266,11 +274,11 @@ class ReplicaView:
 
     @property
     def accepted(self) -> AcceptedMembership | None:
-        """The newest value that a leader has sent to some replica. It may not be committed."""
+        """The newest membership that a leader has sent to some replica. It may not be committed."""
         return find_newest_accepted((status.accepted for status in self.valid.values()), self.resumption)
 
     def find_membership(self, head: Record | None) -> Membership | None:
-        """Returns the newer of `accepted` and the membership of `head`, which outlasts a loss of the first."""
+        """Returns the newer of `accepted` and the membership of `head`, which survives a loss of `accepted`."""
         accepted = self.accepted
         if not (accepted and head and head.membership):
             return accepted.membership if accepted else head.membership if head else None
@@ -287,7 +295,7 @@ class ReplicaView:
         return self._find_majority_value(lambda status: status.head)
 
     def find_proposed_membership(self) -> Membership | None:
-        """Returns the membership that the cluster files of a majority of the replicas give for the run's first one."""
+        """Returns the first membership that the cluster files of a majority of the replicas propose."""
         return self._find_majority_value(lambda status: status.proposed_membership)
 
     def find_failure(self, head: Record | None, logged: RunFailure | None) -> RunFailure | None:
@@ -301,7 +309,7 @@ class ReplicaView:
         )
 
     def find_sqlite_problem(self) -> str | None:
-        """Returns why a server on the SQLite log must take no part, if a replica uses etcd. Each elects a leader."""
+        """Returns why a server on the SQLite log must stay out if a replica uses etcd: each log elects a leader."""
         names = sorted(
             name
             for name, status in self.statuses.items()
@@ -315,7 +323,7 @@ class ReplicaView:
         )
 
     def list_absent(self) -> list[str]:
-        """Returns the listed replicas that have not answered with their disks read."""
+        """Returns the listed replicas that have not answered, or have not read their disks yet."""
         return sorted(self.listed_names - {name for name, status in self._current_statuses.items() if status.is_loaded})
 
     def describe_remedy(self) -> str:
@@ -325,7 +333,8 @@ class ReplicaView:
         if replaced := ", ".join(sorted(self._replaced_names)):
             return f"{replaced} {_REPLACED_PROBLEM}"
         remedy = (
-            f"if that is lost for good, `pullpush resume --round {self.resumable_round}` goes on without its rounds"
+            f"if that replica is permanently lost, `pullpush resume --round {self.resumable_round}` continues without "
+            "its rounds"
         )
         if extra_names := set(self.list_absent()) - self.replica_sets.names:
             return f"{', '.join(sorted(extra_names))} was added after the newest round here: start it, or, {remedy}"
@@ -335,7 +344,7 @@ class ReplicaView:
         return remedy
 
     def describe_unready(self) -> str:
-        """Returns why each replica that is not ready is so."""
+        """Returns the cause for each replica that is not ready."""
         if self.is_disputed:
             histories = ", ".join(
                 f"{name} has round {status.head_round} in generation {_get_resumption(status).generation}"

@@ -9,9 +9,9 @@ class Retention(Struct, frozen=True):
     """A deleted round keeps its record, and loses its aggregate and its snapshot. Round 0 is never deleted."""
 
     verified: AttemptId = AttemptId(0, "")
-    """A round with a snapshot, after all deleted ones, up to which `archive` has verified its copy."""
+    """The snapshot round, later than all deleted rounds, up to which `archive` has verified its copy."""
     archive: str = ""
-    """An absolute path, or a URL without its secrets."""
+    """The archive's absolute path, or its URL without secrets."""
     deleted_rounds: tuple[tuple[int, int], ...] = ()
     """The first and the last round of each range."""
 
@@ -23,7 +23,7 @@ class Retention(Struct, frozen=True):
         return {number for first, last in self.deleted_rounds for number in range(first, last + 1)}
 
     def describe_round(self, round_number: int) -> str:
-        """Returns where a deleted round is."""
+        """Returns a message that names the archive of a deleted round."""
         return f"round {round_number} was deleted from the replicas, and is in the archive {self.archive}"
 
 

@@ -22,10 +22,10 @@ class Spare(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     host: str
     site: str | None = None
-    """The site whose shards it can read, or None for all."""
+    """The site whose shards the spare can read, or None for all sites."""
     count: int = 1
     used_count: int = 0
-    """It takes over another index only while this is below `count`."""
+    """The number of indices taken over. The spare takes another only while this is below `count`."""
 
 
 class Handover(NamedTuple):
@@ -44,7 +44,7 @@ class Dismissal(Struct, frozen=True, kw_only=True, omit_defaults=True):
     reason: str
     """A value of `ReplacementReason`."""
     rounds: tuple[int, ...] = ()
-    """This and the next two fields are those of a conviction's `AuditEvent`."""
+    """`rounds`, `auditor` and `detail` are copied from a conviction's `AuditEvent`."""
     auditor: str = ""
     detail: str = ""
     is_pardoned: bool = False
@@ -59,19 +59,19 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
     """The workers' part of a `Membership`."""
 
     listed_hosts: tuple[str, ...]
-    """By index: the host in the operator's file. The next edit is compared with these."""
+    """The host of each index in the operator's file, with which the next edit is compared."""
     handovers: tuple[Handover, ...] = ()
-    """Every one since round 0, oldest first."""
+    """Every handover since round 0, oldest first."""
     spares: tuple[Spare, ...] = ()
     auditors: tuple[AuditorSpec, ...] = ()
-    """The leader gives audits to these only, and accepts no other's reports."""
+    """The only auditors that get audits, and whose reports the leader accepts."""
     revoked_hosts: tuple[str, ...] = ()
     dismissals: tuple[Dismissal, ...] = ()
-    """Every one since round 0, oldest first. Unlike a revocation, a pardon can undo one."""
+    """Every dismissal since round 0, oldest first. Unlike a revocation, a dismissal can be undone by a pardon."""
     drained_indices: tuple[int, ...] = ()
-    """Those that the operator has taken out of use. No host may use them."""
+    """The indices that the operator has drained. No host may use them."""
     pending_indices: tuple[int, ...] = ()
-    """Those that were added after round 0. Each counts toward the default quorum once it has contributed."""
+    """The indices added after round 0. Each counts toward the default quorum once it has contributed."""
     takeover_seconds: float = DEFAULT_TAKEOVER_SECONDS
 
     @classmethod
@@ -87,13 +87,13 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
 
     @cached_property
     def hosts(self) -> tuple[str, ...]:
-        """By index: the only host that may use it."""
+        """For each index, the only host that may use it."""
         hosts = {handover.worker: handover.host for handover in self.handovers}
         return tuple(hosts.get(index, host) for index, host in enumerate(self.listed_hosts))
 
     @cached_property
     def first_hosts(self) -> tuple[str, ...]:
-        """By index: its host before any handover. A certificate that names only an index belongs to that host."""
+        """Each index's host before any handover. A certificate that names only an index belongs to that host."""
         hosts = {handover.worker: handover.former_host for handover in reversed(self.handovers)}
         return tuple(hosts.get(index, host) for index, host in enumerate(self.listed_hosts))
 
@@ -110,11 +110,11 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
 
     @cached_property
     def convicted_hosts(self) -> frozenset[str]:
-        """Those that are treated as revoked until a pardon."""
+        """The hosts that an audit has convicted. They are treated as revoked until a pardon."""
         return frozenset(entry.host for entry in self.dismissals if entry.is_conviction and not entry.is_pardoned)
 
     def list_convicted_workers(self) -> list[int]:
-        """Returns the indices that have a conviction with no pardon, also those that a spare has since taken over."""
+        """Returns the indices with an unpardoned conviction, including those that a spare has since taken over."""
         return sorted({entry.worker for entry in self.dismissals if entry.is_conviction and not entry.is_pardoned})
 
     def is_dismissed(self, host: str, index: int) -> bool:

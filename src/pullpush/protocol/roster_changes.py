@@ -21,13 +21,13 @@ _SHIFT_REMEDY = (
 
 
 def get_roster(membership: Membership) -> Roster:
-    """Returns the roster of a membership that is in force or proposed, which always has one."""
+    """Returns the roster of a current or proposed membership, which always has one."""
     assert membership.roster is not None
     return membership.roster
 
 
 def hand_over_index(roster: Roster, index: int, host: str) -> Roster:
-    """Gives `index` to `host`. A spare that loses an index takes over no other, since it may be the faulty one."""
+    """Gives `index` to `host`. A spare that loses an index gets no other index, since the spare may be faulty."""
     former_host = roster.hosts[index]
 
     def update_spare(spare: Spare) -> Spare:
@@ -51,7 +51,7 @@ def find_shift(previous_hosts: Sequence[str], hosts: Sequence[str]) -> str | Non
 
 
 def plan_edit(committed: Membership, proposed: Membership, algorithm: AlgorithmSettings) -> Membership:
-    """Returns `proposed`, which is that of an edited cluster file, with what the run has decided since its start."""
+    """Returns `proposed`, the membership of an edited cluster file, merged with the run's decisions in `committed`."""
     roster, listed = get_roster(committed), get_roster(proposed)
     if shift := find_shift(roster.listed_hosts, listed.listed_hosts):
         raise RefusedError("shift", shift)
@@ -83,14 +83,14 @@ def plan_edit(committed: Membership, proposed: Membership, algorithm: AlgorithmS
         takeover_seconds=listed.takeover_seconds,
     )
     quorum = proposed.quorum
-    if proposed.has_default_quorum:  # It follows the indices in use, not those of the file; see `count_contributors`.
+    if proposed.has_default_quorum:  # The default follows the indices in use; see `count_contributors`.
         default = _compute_quorum(proposed, roster.counted_indices, algorithm)
         quorum = committed.quorum if committed.has_default_quorum else default
     return replace(proposed, roster=roster, quorum=quorum, revoked_workers=committed.revoked_workers)
 
 
 def resolve_hosts(roster: Roster, targets: Iterable[int | str]) -> set[str]:
-    """Returns the hosts that `targets` name, each by a worker index or by its own name."""
+    """Returns the hosts that `targets` name. A target is a worker index or a host's name."""
     hosts = set()
     for target in targets:
         if isinstance(target, str) and target not in roster.all_hosts:
@@ -115,7 +115,7 @@ def resolve_indices(roster: Roster, targets: Collection[int | str]) -> set[int]:
 
 
 def plan_drain(membership: Membership, indices: Set[int], algorithm: AlgorithmSettings) -> Membership:
-    """Takes `indices` out of use. A default quorum falls to that of the other indices, and never rises."""
+    """Drains `indices`. A default quorum falls to the default for the remaining indices, and never rises."""
     roster = get_roster(membership)
     roster = replace(
         roster,
@@ -130,7 +130,7 @@ def plan_drain(membership: Membership, indices: Set[int], algorithm: AlgorithmSe
 
 
 def plan_readmission(membership: Membership, indices: Set[int]) -> Membership:
-    """Undoes the drain of `indices`. Like new ones, they count once they have contributed."""
+    """Undoes the drain of `indices`. Like added indices, they count toward the quorum once they have contributed."""
     roster = get_roster(membership)
     roster = replace(
         roster,
@@ -143,7 +143,7 @@ def plan_readmission(membership: Membership, indices: Set[int]) -> Membership:
 def count_contributors(membership: Membership, contributors: Set[int], algorithm: AlgorithmSettings) -> Membership:
     """Counts the pending indices among one round's `contributors`, and raises a default quorum as far as is safe.
 
-    That is the default for these contributors alone, so absent workers never take the quorum out of reach.
+    The safe limit is the default for these contributors alone, so absent workers never make the quorum unreachable.
     """
     roster = get_roster(membership)
     pending_indices = tuple(index for index in roster.pending_indices if index not in contributors)
@@ -203,8 +203,9 @@ def find_quorum_problem(
 def plan_takeovers(membership: Membership, vacant_indices: Iterable[int], waiting_hosts: Set[str]) -> Membership:
     """Gives each vacant index to a waiting spare of its site, or else back to its listed host if that is waiting.
 
-    Spares that are in use are filled first, so one index at a time uses no more machines than all at once. An index on
-    which two hosts were convicted stays vacant: if its auditor's shard is wrong, it would get every spare convicted.
+    Spares that are in use are filled first, so that successive takeovers use no more machines than simultaneous ones.
+    An index on which two hosts were convicted stays vacant: if its auditor's shard is wrong, it would get every spare
+    convicted.
     """
     roster = get_roster(membership)
     sites = _list_sites(membership)

@@ -10,7 +10,7 @@ _MAX_DESCRIBED_RANGE_COUNT = 3
 
 
 def list_ranges(rounds: Iterable[int]) -> tuple[tuple[int, int], ...]:
-    """Returns the first and the last round of each consecutive range."""
+    """Returns the first and the last round of each range of consecutive `rounds`."""
     groups = itertools.groupby(enumerate(sorted(rounds)), lambda pair: pair[1] - pair[0])
     ranges = ([number for _, number in group] for _, group in groups)
     return tuple((numbers[0], numbers[-1]) for numbers in ranges)
@@ -37,7 +37,7 @@ class HeldRounds:
 class RoundCopies:
     """Counts the copies of the rounds that some replica has skipped. The heads account for all other rounds.
 
-    A replica that is not in `held` may hold any round, and counts for none. Neither does one of `diverged_names`.
+    A replica that is not in `held` may hold any round, but never counts as a copy. Neither do `diverged_names`.
     """
 
     def __init__(
@@ -65,7 +65,7 @@ class RoundCopies:
     def find_minority_rounds(
         self, replica_sets: ReplicaSets | None = None, excluded_names: Collection[str] = ()
     ) -> set[int]:
-        """Returns the rounds that no majority of `replica_sets`, by default the run's, holds without those names."""
+        """Returns the rounds that no majority of `replica_sets` (default: the run's) holds without `excluded_names`."""
         return {
             number
             for number, names in self._holders.items()

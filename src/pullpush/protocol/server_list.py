@@ -13,13 +13,13 @@ from pullpush.protocol.membership import Membership
 
 
 class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The servers of the newest committed membership that a process knows, and the moves that it has heard of.
+    """The servers of the newest committed membership that a process knows, and the moves that it has learned.
 
     `merge_list` is commutative and idempotent, so processes may exchange lists in any order.
     """
 
     authority: str = ""
-    """Identifies the certificate authority. An address from under another one leads to no server of this run."""
+    """Identifies the certificate authority. Addresses under another authority belong to no server of this run."""
     position: tuple[int, int] = (0, 0)
     """`Membership.position`, or (0, 0) if no membership is known."""
     servers: tuple[ServerSpec, ...] = ()
@@ -27,7 +27,7 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
     file_ids: tuple[str, ...] = ()
     finish_by: datetime | None = None
     moves: tuple[ServerSpec, ...] = ()
-    """By name, the entry with the highest `revision` that `pullpush init` has written. It needs no majority."""
+    """Each server's entry with the highest `revision` that `pullpush init` has written. A move needs no majority."""
 
     @classmethod
     def from_membership(cls, membership: Membership) -> "ServerList":
@@ -42,13 +42,13 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
         ).add_moves(membership.servers)
 
     def add_moves(self, servers: Iterable[ServerSpec]) -> "ServerList":
-        """Returns this list with those of `servers` that have a higher `revision` than it knows."""
+        """Returns this list with each entry of `servers` that has a higher `revision` than the known entry."""
         entries = sorted((*self.moves, *servers), key=get_move_rank)
         moves = {spec.name: spec for spec in entries if spec.revision}
         return replace(self, moves=tuple(moves[name] for name in sorted(moves)))
 
     def get_rank(self) -> tuple[tuple[int, int], bytes]:
-        """Orders the lists. The content decides if replicas with old disks have given a position a second time."""
+        """Orders the lists. The content breaks a tie, which arises if replicas with old disks reuse a position."""
         return self.position, msgspec.json.encode(replace(self, moves=()))
 
     def merge_list(self, other: "ServerList") -> "ServerList":
@@ -59,13 +59,13 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return newest.add_moves((*self.moves, *other.moves))
 
     def resolve_entry(self, spec: ServerSpec) -> ServerSpec:
-        """Returns the newest entry with the name of `spec`. Of equal revisions, the committed one counts."""
+        """Returns the newest entry with the name of `spec`. On equal revisions, the committed entry wins."""
         entries = [entry for entry in (*self.servers, *self.leaving_replicas, *self.moves) if entry.name == spec.name]
         return max((*entries, spec), key=lambda entry: entry.revision)
 
 
 def get_move_rank(spec: ServerSpec) -> tuple[int, str, int]:
-    """Orders the entries of one name. The address decides if two operators have written the same revision."""
+    """Orders the entries of one name. The address breaks a tie if two operators have written the same revision."""
     return spec.revision, spec.host, spec.port
 
 

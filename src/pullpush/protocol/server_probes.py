@@ -14,7 +14,7 @@ class ProbeResult(Struct, frozen=True):
     """Witness to leader."""
 
     rate: float
-    """What the target sent and received, including its workers' bytes, so that their traffic cannot lower it."""
+    """The target's rate, sent plus received. It includes workers' bytes, so their traffic cannot lower it."""
     peak_upload_rate: float
 
 
@@ -22,9 +22,9 @@ class WorkerTraffic(Struct, frozen=True):
     """Target to witness."""
 
     byte_count: int
-    """Sent to and received from workers since the process started."""
+    """The bytes sent to and received from workers since the process started."""
     peak_upload_rate: float
-    """The highest rate at which it has received from workers, in the open round or the one before."""
+    """The target's highest rate of receiving from workers, in the open round or the previous round."""
 
 
 class SlowServer(Struct, frozen=True):

@@ -15,7 +15,7 @@ LEARNING_RATE = "learning_rate"
 MetricValues = Annotated[
     dict[Annotated[str, Meta(max_length=MAX_NAME_BYTES)], float], Meta(max_length=MAX_METRIC_COUNT)
 ]
-"""By name: one worker's mean over one round."""
+"""One worker's mean of each metric over one round."""
 
 
 class MetricSummary(Struct, frozen=True):
@@ -48,7 +48,8 @@ def summarize_metrics(
 
 
 def _summarize_samples(samples: Sequence[tuple[float, str]], byzantine_count: int) -> MetricSummary:
-    # The attackers may be most of one site, so the `byzantine_count` extremes of the fleet are clamped first.
+    # The attackers may be most of one site, so the fleet's `byzantine_count` extreme values at each end are clamped
+    # first.
     lowest, highest = samples[byzantine_count][0], samples[-1 - byzantine_count][0]
     site_values = defaultdict[str, list[float]](list)
     for value, site in samples:
@@ -58,5 +59,5 @@ def _summarize_samples(samples: Sequence[tuple[float, str]], byzantine_count: in
 
 
 def _compute_median(values: Sequence[float]) -> float:
-    """The sum of the two middle values could overflow, so each is halved."""
+    """Returns the median. The two middle values are halved first, since their sum could overflow."""
     return float(f"{statistics.median_low(values) / 2 + statistics.median_high(values) / 2:.6g}")

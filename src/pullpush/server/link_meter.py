@@ -1,4 +1,7 @@
-"""A server's part in the leader's probes: as the witness that measures, and as the target."""
+"""Throughput and reachability probes between servers, which the leader orders.
+
+The server that measures is the witness, and the measured server is the target.
+"""
 
 import asyncio
 import contextlib
@@ -15,7 +18,7 @@ from pullpush.transport.client import CONNECT_TIMEOUT_SECONDS, Transport
 from pullpush.transport.service import Call, Service
 
 PROBE_SECONDS = 0.5
-"""A probe doubles its payloads until this time has passed, or it has exchanged the ordered bytes."""
+"""A probe doubles its payload size until this time has passed or it has exchanged `ProbeOrder.byte_count` bytes."""
 ECHO_TIMEOUT_SECONDS = 2.0
 MAX_PROBE_SECONDS = PROBE_SECONDS + ECHO_TIMEOUT_SECONDS + 2 * CONNECT_TIMEOUT_SECONDS
 _STREAM_COUNT = 4
@@ -45,7 +48,7 @@ async def find_unreachable_servers(transport: Transport, names: list[str], timeo
 
 
 class LinkMeter:
-    """Adds the routes of the probes to `service`. `get_round` returns the round whose uploads it receives."""
+    """Adds the probe routes to `service`. `get_round` returns the round whose uploads the server is receiving."""
 
     def __init__(self, service: Service, get_round: Callable[[], int] = lambda: 0) -> None:
         self._transport = service.transport
@@ -58,7 +61,7 @@ class LinkMeter:
         service.add_message_route(routes.PING_SERVERS, self._handle_ping_servers)
 
     async def sample_upload_rate(self) -> None:
-        """Never returns."""
+        """Tracks the peak rate of the workers' uploads in the current and the previous round. Never returns."""
         while True:
             started_at, first_count = time.monotonic(), self._accounts.received_byte_count
             await asyncio.sleep(_SAMPLE_SECONDS)
@@ -77,7 +80,7 @@ class LinkMeter:
         return await find_unreachable_servers(self._transport, names, ECHO_TIMEOUT_SECONDS)
 
     async def _handle_probe_server(self, call: Call, order: ProbeOrder) -> ProbeResult:
-        """The time includes the first request, so a target whose process is often stopped is slow too."""
+        """Measures the target's throughput. The time includes the first request, so a stalling target is slow too."""
         transport, target = self._transport, order.target
         started_at = time.monotonic()
         before = await transport.call(target, routes.WORKER_TRAFFIC, None, idle_seconds=CONNECT_TIMEOUT_SECONDS)

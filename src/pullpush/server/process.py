@@ -24,9 +24,9 @@ _SERVICES = {
     "coordinator": "pullpush.server.coordinator.service:Coordinator",
     "replica": "pullpush.server.replica.service:Replica",
 }
-"""A process imports only its own role, which saves a few MB."""
+"""The service class by role. A process imports only its own class, which saves a few MB."""
 _RESERVED_DESCRIPTORS = 64
-"""For files, the event loop and clients."""
+"""File descriptors for files, the event loop and clients."""
 
 
 def _check_descriptor_limit(config: Config, name: str, max_descriptors: int) -> None:
@@ -34,7 +34,8 @@ def _check_descriptor_limit(config: Config, name: str, max_descriptors: int) -> 
     server = config.servers[name]
     workers, spares = config.document.workers, config.document.spares
     peer_counts = {
-        "coordinator": config.worker_count * (2 if config.algorithm.rule == "audited" else 1)  # See /auditors-ready.
+        # In an audited run each worker has a second connection, for /auditors-ready.
+        "coordinator": config.worker_count * (2 if config.algorithm.rule == "audited" else 1)
         + 2 * (len({group.host for group in workers}) + len(spares)),
         "aggregator": config.worker_sites.count(server.site),
     }
@@ -61,7 +62,8 @@ def run_server(config: Config, name: str) -> None:
     service_type: type[Service] = pkgutil.resolve_name(_SERVICES[config.servers[name].role])
     threadpool_limits(1)  # The matrices are small, and one thread keeps the weights reproducible.
     gc.collect()
-    # Full collections need 25% more long-lived objects, so without this closed connections' cycles accumulate.
+    # A full collection starts only after long-lived objects have grown by 25%. Freezing the imported objects lowers
+    # that threshold, so that the reference cycles of closed connections do not accumulate.
     gc.freeze()
 
     async def serve() -> None:

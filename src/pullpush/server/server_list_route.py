@@ -1,4 +1,4 @@
-"""The route by which every server tells, and learns, the run's servers."""
+"""The route by which servers exchange their lists of the run's servers."""
 
 from pullpush.protocol import routes
 from pullpush.protocol.server_list import ServerList
@@ -6,7 +6,7 @@ from pullpush.transport.service import Call, Service
 
 
 def serve_server_list(service: Service) -> None:
-    """Adds the route. A worker's list is ignored: only the operator and the servers do not lie."""
+    """Adds the route to `service`. A worker's list is ignored, since only the operator and the servers are trusted."""
 
     async def exchange_lists(call: Call, server_list: ServerList | None) -> ServerList:
         if server_list and call.peer.role != "worker":

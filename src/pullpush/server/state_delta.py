@@ -1,8 +1,8 @@
-"""The rule's state as a change from the previous round's. See journal/rule-state-delta.md.
+"""Encodes the aggregation rule's state as a delta from the previous round's. See journal/rule-state-delta.md.
 
-Most of a state is decayed sums of sketches. Their change is rounded to 8 bits a value, and the leader continues from
-the rounded sums, so the replicas reproduce its state bit for bit without running the rule. All else is exact, and
-compressed against the previous state.
+Most of a state is decayed sums of sketches. Their delta is rounded to 8 bits per value, and the leader continues from
+the rounded sums, so the replicas reproduce its state bit for bit without running the rule. The rest of the state is
+exact, and compressed against the previous state.
 """
 
 from __future__ import annotations
@@ -23,9 +23,9 @@ else:
 
 _MAX_WINDOW_BITS = 30
 _GROUP_SIZE = 32
-"""Values with one scale: the sketch of one tensor."""
+"""The number of values that share a scale, which is the size of one tensor's sketch."""
 _GROUP_BYTES = 2 + _GROUP_SIZE
-"""The scale as a bfloat16, and the codes. A negative scale means that the codes replace the parent's values."""
+"""A bfloat16 scale and an int8 code per value. A negative scale means that the codes replace the parent's values."""
 _MAX_CODE = 127
 
 
@@ -39,9 +39,9 @@ def _decode_group(group: Bytes, parent: Floats, values: Floats) -> None:
 
 @compile_block_function
 def _encode_group(group: Bytes, parent: Floats, values: Floats) -> None:
-    """Replacing is for a sum that the rule has cleared, of which a rounded change would leave the error."""
+    """Encodes `values - parent`, or `values` if smaller, so that a sum that the rule has cleared becomes exactly 0."""
     max_value = max_change = np.int32(0)
-    for j in range(_GROUP_SIZE):  # Comparisons of the bits vectorize, and those of floats do not.
+    for j in range(_GROUP_SIZE):  # Compares the bit patterns, since float comparisons do not vectorize.
         max_value = max(max_value, np.int32(np.float32(values[j]).view(np.int32) & 0x7FFFFFFF))
         max_change = max(max_change, np.int32(np.float32(values[j] - parent[j]).view(np.int32) & 0x7FFFFFFF))
     is_replaced = max_value < max_change
@@ -56,7 +56,7 @@ def _encode_group(group: Bytes, parent: Floats, values: Floats) -> None:
 
 @compile_kernel()
 def _advance_rows(parent: Bytes, state: Bytes, groups: Bytes, row_bytes: int, sum_bytes: int, is_new: bool) -> None:
-    """Sets the first `sum_bytes` of each row of `state` from `groups`. If `is_new`, it first encodes them there."""
+    """Decodes `groups` into the first `sum_bytes` of each row of `state`. If `is_new`, encodes `groups` first."""
     position = 0
     for start in range(0, len(state), row_bytes):
         parent_row = parent[start : start + sum_bytes].view(np.float32)
@@ -81,7 +81,7 @@ def _advance_table(parent: Bytes, state: Bytes, table: SumTable, *, is_new: bool
 
 
 def _iterate_exact_parts(state: Bytes, tables: list[SumTable], *, is_parent: bool = False) -> Iterator[Bytes]:
-    """Yields views of all that is outside the sums."""
+    """Yields views of the bytes of `state` that are outside the sums of `tables`."""
     position = 0
     tables_by_offset = {table.parent_offset if is_parent else table.offset: table for table in tables}
     for offset, table in sorted(tables_by_offset.items()):
@@ -97,17 +97,17 @@ def _join_exact_parts(state: Bytes, tables: list[SumTable], *, is_parent: bool =
 
 
 def _create_prefix(parent: Bytes, tables: list[SumTable]) -> tuple[zstd.ZstdDict, int]:
-    """An audited run's state repeats the evidence, the pins and the headers of earlier rounds."""
+    """Returns the parent's exact parts as a zstd prefix, since an audited run's state repeats much of them."""
     content = _join_exact_parts(parent, tables, is_parent=True)
-    return zstd.ZstdDict(content.ljust(8), is_raw=True).as_prefix  # zstd refuses a shorter one.
+    return zstd.ZstdDict(content.ljust(8), is_raw=True).as_prefix  # zstd needs at least 8 bytes.
 
 
 def create_delta(
     parent_id: AttemptId | None, parent: Bytes, state: Bytes, list_sums: Callable[[Bytes], list[Floats]]
 ) -> StateDelta:
-    """Rounds the sums of `state` in place, and returns what turns `parent`, the state of `parent_id`, into it.
+    """Rounds the sums of `state` in place, and returns the delta from `parent` (the state of `parent_id`) to `state`.
 
-    `list_sums` returns views of a state. A sum with a new shape is not rounded.
+    `list_sums` returns views of the sums in a state. A sum whose shape has changed is not rounded.
     """
     tables = []
     for previous, sums in zip(list_sums(parent), list_sums(state), strict=False):
@@ -136,7 +136,7 @@ def create_delta(
 
 
 def apply_delta(parent: Bytes, delta: StateDelta) -> Bytes:
-    """Returns the state as `create_delta` left it."""
+    """Returns the state that `delta` encodes, equal to the rounded `state` of `create_delta`."""
     if not delta.tables:
         return np.frombuffer(delta.exact, np.uint8)
     options: dict[int, int] = {zstd.DecompressionParameter.window_log_max: _MAX_WINDOW_BITS}

@@ -42,7 +42,7 @@ async def exchange_samples(
     options: ShuffleOptions,
     progress: Progress,
 ) -> list[ShardResult]:
-    """Receives the shards of `workers`, and serves `source_directory` until all other workers have theirs."""
+    """Receives the shards of `workers`, and serves `source_directory` until all other workers have their shards."""
     async with _open_links(config, identity, source_directory, progress) as links:
         receivers = [ShardReceiver(worker, links, options, progress) for worker in workers]
         results = await gather_all(receiver.receive_shard(may_record=True) for receiver in receivers)

@@ -11,7 +11,7 @@ from pullpush.shuffle.messages import MAX_FETCH_COUNT
 
 
 class LinkLimiter:
-    """A token bucket for each site, which holds two batches so that a failed fetch costs no time."""
+    """A token bucket for each site. A bucket holds two batches, so that a failed fetch costs no time."""
 
     def __init__(self, bytes_per_second: float) -> None:
         self._bytes_per_second = bytes_per_second
@@ -21,7 +21,10 @@ class LinkLimiter:
 
     @contextlib.asynccontextmanager
     async def admit_transfer(self, site: str, byte_count: int) -> AsyncIterator[None]:
-        """A transfer waits for its link before it takes a slot, or it would keep the other links idle."""
+        """Waits for the link from `site`, and only then takes a slot.
+
+        The opposite order would keep other links idle.
+        """
         link_seconds = byte_count / self._bytes_per_second
         async with self._locks[site]:
             await asyncio.sleep(max(self._free_times[site] - time.monotonic(), 0))

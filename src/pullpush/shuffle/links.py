@@ -1,4 +1,4 @@
-"""A host's subscriptions to all aggregators: it learns where the shard indices are, and delivers what is ordered."""
+"""A host's subscriptions to all aggregators, through which it locates shard indices and receives orders."""
 
 import asyncio
 import os
@@ -38,7 +38,7 @@ def read_samples(directory: bytes, samples: list[Sample]) -> list[bytes | None]:
 
 
 class AggregatorLinks:
-    """With a `source_directory`, this host serves its samples for as long as `run` does."""
+    """The subscriptions of one host. With a `source_directory`, the host serves its samples while `run` is running."""
 
     def __init__(self, transport: Transport, source_directory: bytes | None, log: Callable[[str], None]) -> None:
         self.transport = transport
@@ -52,7 +52,7 @@ class AggregatorLinks:
         self._warning_count = 0
 
     async def run(self) -> None:
-        """Never returns."""
+        """Keeps a subscription to each aggregator until cancelled."""
         await maintain_tasks(self._list_aggregators, self._subscribe)
 
     async def locate_index(self, worker: int, timeout_seconds: float) -> tuple[str, str]:
@@ -70,7 +70,7 @@ class AggregatorLinks:
         return list_locations()[0]
 
     def list_unfinished_workers(self) -> list[int]:
-        """Returns the workers that may still need samples, which are none while no aggregator has an index."""
+        """Returns the workers that may still need samples. The list is empty while no aggregator has an index."""
         inventories = self._inventories.values()
         indexed = set[int]().union(*(inventory.index_ids for inventory in inventories))
         finished = set[int]().union(*(inventory.finished_workers for inventory in inventories))

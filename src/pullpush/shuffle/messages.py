@@ -15,12 +15,12 @@ from pullpush.transport.streams import CHUNK_SIZE, Stream
 ORDER_TIMEOUT_SECONDS = 60.0
 """How long a host has to deliver a batch."""
 MAX_FETCH_COUNT = 4
-"""The batches that are in flight to one worker. Its aggregator holds each in memory."""
+"""The most batches in flight to one worker. The worker's aggregator holds each batch in memory."""
 SOURCE_ARGUMENT = "source"
 
 
 class Order(Struct, frozen=True, tag=True):
-    """Asks a host for the contents of `samples`, as a MessagePack array with nil for each that it cannot read."""
+    """Asks a host for the contents of `samples`, as a MessagePack array with nil for each unreadable sample."""
 
     token: str
     samples: list[Sample]
@@ -30,9 +30,9 @@ class Inventory(Struct, frozen=True, tag=True):
     """The shard indices that one aggregator stores."""
 
     index_ids: dict[int, str]
-    """By worker."""
+    """The id of each worker's shard index."""
     finished_workers: set[int]
-    """Those that have a record, and have fetched nothing since their host submitted it."""
+    """The workers that have a record, and have fetched nothing since their host submitted the record."""
 
 
 _OPERATOR = ("operator",)
@@ -44,7 +44,7 @@ SUBSCRIBE = Route("shuffle-subscribe", _READERS)
 DELIVER = Route("shuffle-deliver", ("worker",))
 """The argument is `Order.token`."""
 
-# The first two arguments of these paths are the worker and the id of its shard index.
+# The first two arguments of the following routes are the worker and the id of its shard index.
 STORE_INDEX = Route("shuffle-store-index", _OPERATOR)
 INDEX = Route("shuffle-index", _READERS)
 FETCH = Route("shuffle-fetch", ("worker",))

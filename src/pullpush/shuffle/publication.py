@@ -27,15 +27,18 @@ class IndexSummary(Struct, frozen=True):
     sample_count: int
     class_count: int
     hashed_count: int
-    """New and changed files."""
+    """The number of new and changed files."""
     assigned_count: int
-    """New files, and those that moved to another worker to keep the shards equal."""
+    """The number of new files, plus the files that moved to another worker to keep the shards equal."""
 
 
 def index_samples(
     config: Config, copy_directory: Path, index_path: Path, max_missing: float, progress: Progress, *, offline: bool
 ) -> IndexSummary:
-    """Starts a new shuffle, unless `offline`. A shard may then lack the fraction `max_missing` of its samples."""
+    """Updates the index file and, unless `offline`, starts a new shuffle.
+
+    A shard may lack the fraction `max_missing` of its samples.
+    """
     if len(set(config.shard_sizes)) > 1:
         raise ConfigError(
             f"{config.path} has unequal shard_sizes, but shuffled shards are equal; delete them and run `pullpush init`"
@@ -70,7 +73,8 @@ async def _upload_shards(config: Config, shards: Iterator[tuple[int, ShardHeader
     transport = Transport(config, OPERATOR)
     aggregators = transport.config.get_servers("aggregator")
     try:
-        for route in (routes.PING, messages.CLEAR):  # While one aggregator is down, no other drops its records.
+        # PING first, so that no aggregator drops its records while another is down.
+        for route in (routes.PING, messages.CLEAR):
             await gather_all(transport.call(server.name, route, None, idle_seconds=60) for server in aggregators)
         for worker, header, batches in shards:
             candidates = [server for server in aggregators if server.site == config.worker_sites[worker]] or aggregators

@@ -36,17 +36,17 @@ from pullpush.shuffle.shard_index import (
 
 _Result = TypeVar("_Result")
 _PendingBatch = tuple[int, str, int]
-"""The number, the source's site, and the size of the missing samples."""
+"""The batch number, the source host's site, and the bytes of the missing samples."""
 _TRANSIENT_REASONS = ("absent", "busy", "exhausted")
 _CONTENTS_DECODER = msgspec.msgpack.Decoder(Annotated[list[memoryview | None], Meta(max_length=MAX_BATCH_SAMPLES)])
 _IDLE_SECONDS = messages.ORDER_TIMEOUT_SECONDS + 10
 _RETRIES_PER_SECOND = 10
-"""For all absent hosts together. It is half of what a worker's budget allows."""
+"""The retry rate for all absent hosts together, which is half of what a worker's budget allows."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class ShuffleOptions:
-    """What `pullpush shuffle` does on one host."""
+    """The options of `pullpush shuffle` on one host."""
 
     output_directory: Path
     find_local_directory: Callable[[str], Path | None]
@@ -54,7 +54,7 @@ class ShuffleOptions:
     link_bytes_per_second: float
     timeout_seconds: float
     deadline: float = math.inf
-    """As `time.monotonic`."""
+    """A value of `time.monotonic`."""
 
     async def wait_for_timeout(self, get_activity_time: Callable[[], float]) -> None:
         """Returns at the deadline, or `timeout_seconds` after the last activity."""
@@ -77,7 +77,7 @@ ShardResult = ShardSummary | PullPushError | OSError
 
 
 class ShardReceiver:
-    """`received_at` is the time of the last progress, and 0 until an aggregator has the worker's index."""
+    """Receives one shard. `received_at` is the time of the last progress, or 0 until the worker's index is located."""
 
     def __init__(self, worker: int, links: AggregatorLinks, options: ShuffleOptions, progress: Progress) -> None:
         self._worker = worker
@@ -95,7 +95,7 @@ class ShardReceiver:
         self._writes: set[asyncio.Task[None]] = set()
 
     async def receive_shard(self, *, may_record: bool) -> ShardResult:
-        """Returns an error in place of raising it, so that other shards and this host's deliveries go on."""
+        """Receives the shard. Returns an error instead of raising it, so that other shards and deliveries continue."""
         try:
             with self._directory.hold_lock():
                 await self._download_index()
@@ -119,7 +119,10 @@ class ShardReceiver:
         self._index = await asyncio.to_thread(ShardIndex, path, index_id)
 
     async def _fill_directory(self, *, may_record: bool) -> ShardSummary:
-        """Raises UnavailableError if the shard cannot get a record, or lacks a sample of its record."""
+        """Receives the missing samples.
+
+        Raises UnavailableError if the shard gets no record or lacks a recorded sample.
+        """
         header = self._index.header
         record = await self._exchange_record(None)
         if record is None and not may_record:
@@ -153,7 +156,7 @@ class ShardReceiver:
         return ShardSummary(self._worker, str(self._directory.final_path), *counts)
 
     async def _iterate_reply(self, path: str) -> AsyncIterator[bytes]:
-        """A generator, so that the transport does not report the consumer's OSError as its own."""
+        """Yields the reply's chunks. As a generator, it keeps the consumer's OSError out of the transport's handler."""
         async with self._links.transport.request(self._server, path, idle_seconds=_IDLE_SECONDS) as response:
             async for chunk in response.content.iter_any():
                 yield chunk
@@ -174,7 +177,7 @@ class ShardReceiver:
         return decode_masks(reply.data)
 
     def _inspect_directory(self, excluded: Masks) -> dict[str, list[_PendingBatch]]:
-        """Leaves only intact samples, and sets `_missing`. Returns the incomplete batches, by host."""
+        """Deletes all but the intact samples, and sets `_missing`. Returns the incomplete batches, by host."""
         is_empty = self._directory.is_empty()
         self._directory.prune_files(self._index, excluded)
         host_batches = defaultdict(list)
@@ -191,21 +194,23 @@ class ShardReceiver:
         return host_batches
 
     async def _receive_batches(self, host_batches: dict[str, list[_PendingBatch]]) -> None:
-        """The hosts take turns at the slots, so all links are busy until the end."""
-        lanes = []
+        """Fetches from all hosts concurrently. They share the limiter's slots, so all links are busy until the end."""
+        host_queues = []
         for host in random.sample(list(host_batches), len(host_batches)):
-            lanes += [(host, iter(host_batches[host]))] * math.ceil(messages.MAX_FETCH_COUNT / len(host_batches))
+            host_queues += [(host, iter(host_batches[host]))] * math.ceil(messages.MAX_FETCH_COUNT / len(host_batches))
         limiter = LinkLimiter(self._options.link_bytes_per_second / self._index.header.site_worker_count)
-        retry_seconds = max(len(lanes) / _RETRIES_PER_SECOND, 0.5)
+        retry_seconds = max(len(host_queues) / _RETRIES_PER_SECOND, 0.5)
         self.received_at = time.monotonic()
 
-        async def run_lanes() -> None:
-            await gather_all(self._run_lane(host, batches, limiter, retry_seconds) for host, batches in lanes)
+        async def receive_from_hosts() -> None:
+            await gather_all(
+                self._receive_host_batches(host, batches, limiter, retry_seconds) for host, batches in host_queues
+            )
 
-        await race(run_lanes(), self._options.wait_for_timeout(lambda: self.received_at))
+        await race(receive_from_hosts(), self._options.wait_for_timeout(lambda: self.received_at))
         await asyncio.gather(*self._writes)  # A thread cannot be cancelled, and `_missing` must count its files.
 
-    async def _run_lane(
+    async def _receive_host_batches(
         self, host: str, batches: Iterator[_PendingBatch], limiter: LinkLimiter, retry_seconds: float
     ) -> None:
         directory = self._options.find_local_directory(host)
@@ -220,7 +225,7 @@ class ShardReceiver:
                     if isinstance(error, RefusedError) and error.reason not in _TRANSIENT_REASONS:
                         raise
                     self._causes[host] = str(error)
-                # A host that stalls its deliveries gets less of the slots' time.
+                # A host that stalls its deliveries waits longer, and so occupies the slots less.
                 await asyncio.sleep(retry_seconds + time.monotonic() - started_at)
             self.received_at = time.monotonic()
 
@@ -237,7 +242,7 @@ class ShardReceiver:
         self._writes.discard(task)
 
     async def _fetch_samples(self, number: int) -> list[memoryview | None]:
-        """A malformed delivery counts as one with no sample."""
+        """Fetches the missing samples of batch `number`. A malformed delivery counts as empty."""
         path, mask = messages.FETCH.get_path(self._worker, self._index.id, number), encode_mask(self._missing[number])
         body = await self._links.transport.fetch(self._server, path, mask, idle_seconds=_IDLE_SECONDS)
         try:

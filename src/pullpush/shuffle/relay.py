@@ -1,7 +1,7 @@
-"""An aggregator's part of a shuffle. It stores its workers' shard indices and records, and relays their batches.
+"""An aggregator's part of a shuffle: stores its workers' shard indices and records, and relays their batches.
 
-A receiver asks its aggregator for a batch, the aggregator orders it from the source host, and that host delivers it.
-No sample touches a server's disk, so only the receiver has state to resume from. See journal/shuffle.md.
+A receiver asks its aggregator for a batch, the aggregator orders the batch from the source host, and that host delivers
+it. No sample is written to a server's disk, so only the receiver has state to resume from. See journal/shuffle.md.
 """
 
 import asyncio
@@ -28,10 +28,12 @@ from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import Stream
 
 MAX_ORDER_COUNT = 16
-"""For one batch. Ordered bytes are exempt from the budgets, so this bounds what colluding hosts can put on a link."""
+"""The most orders for one batch. Ordered bytes are exempt from the budgets, so this limit bounds the traffic that
+colluding hosts can cause.
+"""
 _MAX_MASK_BYTES = MAX_BATCH_SAMPLES // 8
 _MAX_PREFIX_BYTES = 16
-"""What MessagePack adds to one entry."""
+"""The most bytes that MessagePack adds to one entry."""
 
 
 @dataclass
@@ -81,13 +83,17 @@ class ShuffleRelay:
         async with self._loading_lock:
             for path in [] if self._is_loaded else self._directory.glob("*-*.index"):
                 worker, index_id = path.stem.split("-")
-                with contextlib.suppress(IntegrityError):  # Its host is told to have `pullpush index` run again.
+                # The worker's host then reports that `pullpush index` must run again.
+                with contextlib.suppress(IntegrityError):
                     index = await asyncio.to_thread(ShardIndex, path, index_id)
                     self._shards[int(worker)] = _Shard(index, path.with_suffix(".record").exists())
             self._is_loaded = True
 
     async def _get_shard(self, call: Call, *, is_read: bool) -> _Shard:
-        """Returns the shard that the path names. A worker host has access to its own, and a spare can read any."""
+        """Returns the shard that the path names.
+
+        A worker host may access its own shards; a spare may read any shard.
+        """
         await self._load_shards()
         for worker, shard in self._shards.items():
             if call.arguments[:2] == [str(worker), shard.index.id]:
@@ -115,7 +121,7 @@ class ShuffleRelay:
         worker, index_id = call.arguments
         await self._load_shards()
         path = self._directory / f"{int(worker)}-{index_id}.index"
-        with path.open("xb") as file:  # Its hash reveals a partial file.
+        with path.open("xb") as file:  # A partial file fails the hash check.
             async for chunk in call.request.content.iter_any():
                 file.write(chunk)
             file.flush()
@@ -188,7 +194,10 @@ class ShuffleRelay:
             shard.fetch_count -= 1
 
     async def _order_samples(self, host: str, source: _Source, order: Order) -> Bytes | str:
-        """The order outlives a cancellation, so that a receiver cannot make an honest host exceed its budget."""
+        """Orders samples from `host`.
+
+        The order outlives a cancellation, or the delivery would exceed the host's budget.
+        """
         loop = asyncio.get_running_loop()
         result: asyncio.Future[Bytes | str] = loop.create_future()
         max_size = sum(sample.size + _MAX_PREFIX_BYTES for sample in order.samples) + _MAX_PREFIX_BYTES
@@ -221,7 +230,7 @@ class ShuffleRelay:
             source.finish_order(token, outcome)
 
     async def _handle_record(self, call: Call) -> Bytes:
-        """Only the first record counts, since auditors and spares build the shard from it."""
+        """Handles RECORD. Only the first record is stored, since auditors and spares build the shard from it."""
         index = (await self._get_shard(call, is_read=True)).index
         max_size = index.header.sample_count // 8 + (index.batch_count + 1) * _MAX_PREFIX_BYTES
         missing = decode_masks(await _read_body(call, max_size))

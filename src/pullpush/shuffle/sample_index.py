@@ -18,11 +18,11 @@ from pullpush.shuffle.shard_index import MAX_SAMPLE_BYTES, Batch, Sample, group_
 _METADATA_NAMES = (b"Thumbs.db", b"desktop.ini", b"__MACOSX")
 _APPLICATION_ID = 0x70706931
 _THREAD_COUNT = 8
-"""Reads in flight. A network file system needs several."""
+"""The number of concurrent reads. A network file system needs several."""
 _CHUNK_LENGTH = 4096
-"""The files between two commits, after each of which a killed scan resumes."""
+"""The number of files per database transaction. A killed scan resumes after the last transaction."""
 _RELEASED = -1
-"""The `worker` of a sample that `assign_workers` is moving. That of a new sample is NULL."""
+"""The `worker` column of a sample that `assign_workers` is moving. A new sample has NULL."""
 _SCHEMA = f"""
 BEGIN;
 PRAGMA application_id = {_APPLICATION_ID};
@@ -89,7 +89,7 @@ class SampleIndex:
         self._database.close()
 
     def scan_copy(self, copy_directory: Path, hosts: Collection[str], on_progress: Callable[[int], None]) -> int:
-        """Hashes new and changed files, and drops deleted ones. Returns the number of files that it hashed."""
+        """Hashes new and changed files, and drops deleted files from the index. Returns the number of hashed files."""
         scan_id = self._query_number("SELECT coalesce(max(scan_id), 0) + 1 FROM samples")
         hashed_count = 0
         with ThreadPoolExecutor(_THREAD_COUNT) as pool:
@@ -107,9 +107,10 @@ class SampleIndex:
         return hashed_count
 
     def assign_workers(self, worker_count: int) -> tuple[list[int], int]:
-        """Returns each worker's sample count, which differ by at most 1, and the number of samples that it assigned.
+        """Returns each worker's sample count, and the number of samples assigned. The counts differ by at most 1.
 
-        The stored samples are balanced first, with the fewest moves, so that every worker gets as many new ones.
+        The stored samples are balanced first, with the fewest moves, so that every worker gets equally many new
+        samples.
         """
         stored = dict(self._database.execute("SELECT worker, count(*) FROM samples GROUP BY worker"))
         new_count = stored.pop(None, 0)

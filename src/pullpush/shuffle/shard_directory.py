@@ -1,4 +1,4 @@
-"""One worker's part of the output directory. It has its final name only while it equals the servers' record."""
+"""One worker's shard directory, which has its final name only while its content matches the servers' record."""
 
 import contextlib
 import fcntl
@@ -64,7 +64,10 @@ class ShardDirectory:
 
     @contextlib.contextmanager
     def hold_lock(self) -> Iterator[None]:
-        """Required for every other method, since several machines may share the output directory."""
+        """Locks the shard.
+
+        Every other method requires the lock, since several machines may share the output directory.
+        """
         for path in (self.final_path, self._partial_path):
             if path.is_symlink():
                 raise ConfigError(f"{path} is a symbolic link; link the whole output directory instead")
@@ -77,7 +80,7 @@ class ShardDirectory:
             yield
 
     def unpublish(self) -> None:
-        """Takes the final name away, so that no script trains on the directory."""
+        """Renames the directory to `<worker>.partial`, so that no script trains on it."""
         if self.final_path.exists():
             with contextlib.suppress(FileNotFoundError):
                 shutil.rmtree(self._partial_path)
@@ -93,30 +96,30 @@ class ShardDirectory:
         return not (os.path.exists(self._path) and os.listdir(self._path))
 
     def publish(self) -> None:
-        """Gives the directory its final name."""
+        """Renames the directory to its final name."""
         os.rename(self._path, self.final_path)
         self._path = os.fsencode(self.final_path)
 
     def prune_files(self, index: ShardIndex, excluded: Masks) -> None:
-        """Leaves every class directory, and no file but the samples of `index` that are not `excluded`."""
+        """Creates every class directory, and deletes all files but the samples of `index` that are not `excluded`."""
         class_names = set(map(_check_component, index.header.class_names))
         os.makedirs(self._path, exist_ok=True)
-        with contextlib.closing(sqlite3.connect("")) as database:  # A temporary file
+        with contextlib.closing(sqlite3.connect("")) as database:  # An empty path opens a temporary file.
             database.execute("CREATE TABLE expected (name PRIMARY KEY) WITHOUT ROWID")
             for number in range(0 if self.is_empty() else index.batch_count):
                 batch = index.read_batch(number)
                 samples = batch.select_samples(~excluded.get(number, 0)).values()
                 names = ([get_output_name(batch.host, sample)] for sample in samples)
                 database.executemany("INSERT INTO expected VALUES (?)", names)
-            if set(os.listdir(self._path)) != class_names or any(self._find_strays(class_names, database)):
+            if set(os.listdir(self._path)) != class_names or any(self._find_unexpected_entries(class_names, database)):
                 self.unpublish()
-                for entry in self._find_strays(class_names, database):
+                for entry in self._find_unexpected_entries(class_names, database):
                     (shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink)(entry.path)
         for name in class_names:
             os.makedirs(self._path + b"/" + name, exist_ok=True)
 
     def keep_sample(self, host: str, sample: Sample) -> bool:
-        """Returns whether the file of `sample` has the expected hash, and deletes it otherwise."""
+        """Returns whether the file of `sample` has the expected hash. Deletes the file otherwise."""
         name = b"/" + get_output_name(host, sample)
         content = read_sample(self._path + name, sample.size)
         if content is not None and blake3(content).digest() == sample.digest:
@@ -138,7 +141,9 @@ class ShardDirectory:
         except OSError as error:
             raise OSError(error.errno, error.strerror, os.fsdecode(path)) from None
 
-    def _find_strays(self, class_names: set[bytes], database: sqlite3.Connection) -> Iterator[os.DirEntry[bytes]]:
+    def _find_unexpected_entries(
+        self, class_names: set[bytes], database: sqlite3.Connection
+    ) -> Iterator[os.DirEntry[bytes]]:
         for directory in list(os.scandir(self._path)):
             if directory.name not in class_names or not directory.is_dir(follow_symlinks=False):
                 yield directory

@@ -17,7 +17,7 @@ MAX_BATCH_SAMPLES = 2048
 MAX_SAMPLE_BYTES = 64 * 2**20
 
 Masks = dict[int, int]
-"""A set of samples, by batch number. Bit i of a value stands for the batch's sample i, and no value is 0."""
+"""A set of samples, as a mask per batch number. Bit i of a mask stands for the batch's sample i. No mask is 0."""
 
 
 class Sample(Struct, frozen=True, array_like=True, gc=False):
@@ -41,12 +41,12 @@ class Batch(Struct, frozen=True, array_like=True):
 
 
 class ShardHeader(Struct, frozen=True, kw_only=True):
-    """What a `ShardIndex` has besides its batches."""
+    """The metadata of a `ShardIndex`."""
 
     nonce: str
-    """Differs with each `pullpush index`, so that no record or request of an earlier one applies."""
+    """Differs with each `pullpush index`, so that no record or request of an earlier index applies."""
     site_worker_count: int
-    """The workers that share this worker's site links."""
+    """The number of workers that share this worker's site links."""
     sample_count: int
     max_missing_count: int
     class_names: list[bytes]
@@ -110,7 +110,7 @@ def count_samples(masks: Masks) -> int:
 
 
 def encode_mask(mask: int) -> bytes:
-    """Returns `mask` for a message, whose integers have only 64 bits. `int.from_bytes` reverses it."""
+    """Returns `mask` as bytes, since MessagePack integers have only 64 bits. `int.from_bytes` is the inverse."""
     return mask.to_bytes((mask.bit_length() + 7) // 8)
 
 

@@ -38,26 +38,26 @@ from pullpush.storage.blocking_read import ReadRunner
 from pullpush.storage.sources import Source, check_parent
 from pullpush.storage.store import THREAD_COUNT, TIMINGS_FILE_NAME, Store
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import ModelState, Slicing
 
 INDEX_FILE_NAME = "archive.json"
 EVALUATIONS_FILE_NAME = "evaluations.jsonl"
 _REMEDY = "repeat `pullpush archive` to complete it"
 _WINDOW_BYTES = 128 * 2**20
-"""Of the aggregates that are being checked or written at once."""
+"""The total size of the aggregates that are checked or written concurrently."""
 
 _logger = logging.getLogger(__name__)
 
 
 class ArchiveIndex(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The last round of an archive. It is written before the rounds, so an interrupted copy ends before it."""
+    """Names an archive's last round. It is written before the rounds, so that an interrupted copy is detected."""
 
     round: int
     model_hash: str
     revoked: tuple[Revocation, ...] = ()
     evaluation_count: int | None = None
-    """The lines that EVALUATIONS_FILE_NAME has at least; None if the run had no evaluator."""
+    """The minimum number of lines in EVALUATIONS_FILE_NAME; None if the run had no evaluator."""
 
 
 @contextlib.contextmanager
@@ -96,12 +96,12 @@ def write_archive(
 
     `replay_round` rebuilds a snapshot that cannot be read. `revoked` includes the revocations that are in no record.
     Raises ConfigError, before it writes anything, if `store` holds anything but an earlier copy of `records`.
-    `copied_count` is the number of rounds that the previous call has copied. Those are not read again, and the
-    archive then stays complete, at some round, if this call is interrupted.
+    `copied_count` is the number of rounds that the previous call has copied. Those rounds are not read again, and an
+    interruption of this call then leaves a complete archive of fewer rounds.
     """
 
     def write_round(record: Record, payloads: list[Bytes], previous: Future[None] | None) -> None:
-        """Records are written in order, so an interrupted copy has every round up to its last."""
+        """Writes the record after `previous` has ended, so that an interrupted copy has no gap."""
         if payloads:
             store.write_aggregate(record.round, record.commit.attempt, payloads)
         if previous:
@@ -120,7 +120,7 @@ def write_archive(
             return replay_round(commit.round).get_snapshot_part(commit.round, index)
 
     def copy_rounds(rounds: Iterable[int]) -> None:
-        """Later rounds are downloaded while earlier ones are written."""
+        """Copies the missing or damaged `rounds`. Later rounds are downloaded while earlier rounds are written."""
         selected = [records[number] for number in rounds]
         aggregate_size = sum(map(slicing.get_aggregate_size, slicing.indices))
         window = min(max(_WINDOW_BYTES // aggregate_size, 1), THREAD_COUNT)
@@ -166,7 +166,7 @@ def write_archive(
 
 
 def check_archive_index(store: Store) -> None:
-    """Raises IntegrityError if `store` has an index, but not the round that it names, or unrelated later ones."""
+    """Raises IntegrityError if the round of the index is missing, or later rounds do not descend from it."""
     if (index := _read_index(store)) is None:
         return
     if (last_round := store.find_last_round()) < index.round:
@@ -179,7 +179,7 @@ def check_archive_index(store: Store) -> None:
 
 
 def check_descent_from_index(store: Store, round_number: int) -> None:
-    """Raises IntegrityError if `round_number` is after the round of an intact index, and does not descend from it."""
+    """Raises IntegrityError if `round_number` is after the index's round, and does not descend from that round."""
     index = None
     with contextlib.suppress(IntegrityError):
         index = _read_index(store)
@@ -212,11 +212,11 @@ def is_replica_directory(store: Store) -> bool:
 
 
 def check_archive_end(store: Store, last_record: Record) -> None:
-    """Raises IntegrityError if an archive has neither its final round nor an index, as release 0.1.0 wrote them.
+    """Raises IntegrityError if an archive has neither its final round nor an index, as in release 0.1.0.
 
-    Such an archive has the same files as a longer one whose copy was interrupted.
+    Such an archive has the same files as a longer archive whose copy was interrupted.
     """
-    if _lacks_end(store, last_record):
+    if _is_end_unknown(store, last_record):
         raise IntegrityError(
             f"the archive {store.location} may be incomplete: its last round, {last_record.round}, is not final, and "
             f"it has no {INDEX_FILE_NAME}; {_REMEDY}, or, if you know its intended last round N, run "
@@ -226,11 +226,11 @@ def check_archive_end(store: Store, last_record: Record) -> None:
 
 def declare_archive_end(store: Store, last_record: Record) -> None:
     """Writes the index if `check_archive_end` needs one. Call it once every round is verified."""
-    if _lacks_end(store, last_record):
+    if _is_end_unknown(store, last_record):
         _write_index(store, last_record, None, last_record.get_revocations())
 
 
-def _lacks_end(store: Store, last_record: Record) -> bool:
+def _is_end_unknown(store: Store, last_record: Record) -> bool:
     return not (last_record.commit.is_final or _read_index(store) or is_replica_directory(store))
 
 
@@ -330,7 +330,8 @@ def _restore_fixed_settings(config: Config, first_record: Record) -> Config:
     if (run.min_local_steps or 0) > run.local_steps:
         run = replace(run, min_local_steps=None)
     document = replace(config.document, run=run, algorithm=replace(config.algorithm, **values))
-    for name, value in values.items():  # A number in place of "auto" would pass to the runs that use this template.
+    # Restores "auto" where possible, or runs from this template would inherit a number.
+    for name, value in values.items():
         if not initial and getattr(AlgorithmSettings(), name) == AUTO:
             candidate = replace(document, algorithm=replace(document.algorithm, **{name: AUTO}))
             if resolve_fixed_settings(Config(candidate, config.path))[f"algorithm.{name}"] == value:
@@ -339,7 +340,7 @@ def _restore_fixed_settings(config: Config, first_record: Record) -> Config:
 
 
 def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | None, first_record: Record) -> None:
-    """Copies `source`, without the edits that a run ignores. `last_valid_config` is None if it is in an archive.
+    """Copies `source` without the edits that the run ignores. `last_valid_config` is None if `source` is archived.
 
     If `source` is invalid, writes `last_valid_config` instead, or else keeps an existing `target`.
     """

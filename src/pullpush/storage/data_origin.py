@@ -11,6 +11,8 @@ from pullpush.files import read_checked
 from pullpush.host_state import list_host_state_directories, select_host_state_directory
 
 RUN_ID_FILE_NAME = "run.id"
+"""Distinguishes two runs, even with the same initial model. Renewing the certificates does not change it."""
+
 LAUNCH_FILE_NAME = "launch.json"
 """Marks the output directory of `demo` or `run`, which has every replica's directory."""
 
@@ -21,7 +23,7 @@ def get_head_marker_path(config: Config, name: str) -> Path:
 
 
 def read_marked_position(config: Config, name: str) -> tuple[int, int] | None:
-    """Returns the position in a replica's head marker, or None if that is missing, damaged or another run's."""
+    """Returns the position in a replica's head marker, or None if the marker is missing, damaged or another run's."""
     # The bundle may have become read-only, or writable, since the marker was written.
     paths = (directory / get_head_marker_path(config, name).name for directory in list_host_state_directories(config))
     return max(filter(None, (_read_head_marker(config, path) for path in paths)), default=None)

@@ -13,7 +13,7 @@ from pullpush.protocol.records import Commit, Record
 from pullpush.storage.sources import Source
 from pullpush.storage.store import Store
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 _Result = TypeVar("_Result")
@@ -26,7 +26,7 @@ class DirectorySource(Source):
         self.stores = stores
 
     async def _read_from_any(self, read: Callable[[Store], _Result]) -> _Result:
-        if len(self.stores) == 1:  # It may be at a URL, whose outage is no damage.
+        if len(self.stores) == 1:  # The store may be at a URL, and its outage must not be reported as damage.
             return await asyncio.to_thread(read, self.stores[0])
         try:
             return await try_each(self.stores, lambda store: asyncio.to_thread(read, store))
@@ -46,7 +46,7 @@ class DirectorySource(Source):
         return await self._read_from_any(lambda store: store.read_aggregate(slicing, commit, index))
 
     async def read_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
-        try:  # One hop to a thread, which costs more than reading a small slice.
+        try:  # A single call in a thread, since each thread switch costs more than reading a small slice.
             return await self._read_from_any(lambda store: store.read_whole_aggregate(slicing, commit))
         except IntegrityError:
             return await super().read_aggregate(slicing, commit)

@@ -13,7 +13,7 @@ from pullpush.errors import ConfigError
 from pullpush.protocol.records import Record
 from pullpush.storage.model_file import load_model, save_model
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import ModelState
 
 _ROUND_KEY = "pullpush.round"
@@ -27,7 +27,7 @@ def write_export(path: Path, state: ModelState, record: Record) -> None:
 
 
 def check_export_path(path: Path, round_number: int, get_record: Callable[[int], Record]) -> None:
-    """Raises ConfigError unless `path` is missing, empty, or an export of this run's `round_number` or an earlier one.
+    """Raises ConfigError unless `path` is missing, empty, or this run's export of a round up to `round_number`.
 
     `get_record` returns a round's record in this run.
     """

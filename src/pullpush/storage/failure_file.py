@@ -1,7 +1,7 @@
-"""Why `demo`, `run` or `wait` failed: a file beside the cluster file, for readers while no coordinator leads.
+"""Stores why `demo`, `run` or `wait` failed beside the cluster file, for readers while no coordinator leads.
 
-It ends `log --follow` and evaluators until the run resumes. `demo` and `run` remove it when they start, and a reader
-when it sees a later round. A missed deadline counts neither once it has been moved nor while a replica answers.
+The file ends `log --follow` and evaluators until the run resumes. `demo` and `run` remove it when they start, and a
+reader when it sees a later round. A missed `finish_by` is ignored once it has been moved, or while a replica answers.
 """
 
 import contextlib
@@ -25,7 +25,7 @@ def write_failure_file(directory: Path, reason: str, last_round: int | None = No
 
 
 def read_failure_file(config: Config, *, are_servers_running: bool = False) -> str | None:
-    """Returns why the run's last launcher failed. A deadline counts only if it has passed and the servers are down."""
+    """Returns why the last launcher failed. A missed `finish_by` counts only if still past, with the servers down."""
     reason, _ = _parse_failure_file(config.path.parent)
     is_overdue = config.run.finish_by is not None and config.run.finish_by < datetime.now(UTC)
     if reason == OVERDUE_REASON and (are_servers_running or not is_overdue):
@@ -40,7 +40,7 @@ def read_unresumed_failure(directory: Path, committed_round: int) -> str | None:
 
 
 def remove_outdated_failure_file(directory: Path, committed_round: int) -> None:
-    """Removes the file if `committed_round` is after the failure. `server` cannot, since it runs on other hosts."""
+    """Removes the file if `committed_round` is after the failure. Readers do it, as servers run on other hosts."""
     with contextlib.suppress(OSError):
         _, last_round = _parse_failure_file(directory)
         if last_round is not None and committed_round > last_round:

@@ -1,6 +1,6 @@
-"""Finds the newest round that a reader may see: one whose record a majority of replicas hold.
+"""Finds the newest round that a reader may see: the newest whose record a majority of the replicas hold.
 
-After a rollback of the commit log, the head of a minority can be an orphan: another attempt commits its round.
+After a rollback of the commit log, a minority's head can be an orphan: another attempt commits its round.
 """
 
 import contextlib
@@ -23,7 +23,7 @@ class MinorityHeadError(UnknownHeadError):
 
 
 async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> Record | None:
-    """Takes the newest round among a majority of ready replicas, then waits until a majority holds it.
+    """Finds the newest round among a majority of ready replicas, and returns its record once a majority holds it.
 
     Returns None if no replica answers. A replica that is behind `awaited_round` first gets a second to reach it.
     """
@@ -48,7 +48,7 @@ async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> 
     head = min(heads, key=lambda record: record.round)
     if any(head.commit.attempt not in (record.commit.attempt, record.commit.parent_attempt) for record in heads):
         raise UnavailableError(f"the replicas do not agree on round {head.round} yet")
-    if head.generation:  # Any other replica may hold rounds that an earlier `pullpush resume` gave up.
+    if head.generation:  # Any other replica may hold rounds that an earlier `pullpush resume` discarded.
         for name in set(replicas.list_replicas()) - view.ready.keys():
             replicas.record_failure(name)
     return head
@@ -82,7 +82,8 @@ def _read_majority_record(
     head = (
         max(records.values(), key=list(records.values()).count) if records else newest_stores[0].read_record(last_round)
     )
-    holders = [store for store in newest_stores if records.get(store, head) == head]  # A damaged copy was once stored.
+    # A damaged copy counts, since it was stored.
+    holders = [store for store in newest_stores if records.get(store, head) == head]
     is_on_majority = len(holders) > len(stores) // 2
     if head.membership and not is_archive:
         replica_sets = ReplicaSets.from_names(head.membership.replicas, head.previous_replicas)

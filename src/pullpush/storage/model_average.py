@@ -11,7 +11,7 @@ import numpy as np
 from pullpush.protocol.layout import DTYPES, Array
 from pullpush.storage.model_file import save_model
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import ModelState
 
 

@@ -63,7 +63,7 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
     try:
         with open(path, "rb") as file:
             content = np.fromfile(file, np.uint8)
-            # The library only validates the open file. Its copy of the tensors would hold the GIL for seconds.
+            # The library only validates the open file, since loading through it would hold the GIL for seconds.
             with safetensors.safe_open(f"/dev/fd/{file.fileno()}", "numpy") as reader:
                 names = sorted(reader.keys())
     except OSError as error:

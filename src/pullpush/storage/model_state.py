@@ -29,7 +29,7 @@ def format_tensor_line(name: str, dtype: np.dtype[Any], shape: tuple[int, ...]) 
 
 
 def _group_hash_inputs(tensors: Mapping[str, Array]) -> list[list[Any]]:
-    """Returns views of what the model hash covers. Short ones are grouped, because BLAKE3 is faster on long inputs."""
+    """Returns views of the model hash's inputs. Short inputs are grouped, since BLAKE3 is faster on long ones."""
     groups: list[list[Any]] = [[]]
     for name in sorted(tensors):
         array = tensors[name]
@@ -79,7 +79,7 @@ class Slicing:
         self.parameter_indices = range(manifest.slice_count)
         non_empty_names = [name for name, channel in self.channels.items() if channel.size]
         self.channel_names = dict(enumerate(non_empty_names, manifest.slice_count))
-        """By slice index."""
+        """The channel's name for each slice index of a channel."""
         self.indices = range(manifest.slice_count + len(self.channel_names))
         self.constant_index = manifest.slice_count + len(self.channels)
         """The snapshot part that holds the constants."""
@@ -125,9 +125,9 @@ class Slicing:
         return round_number - round_number % self.manifest.snapshot_interval
 
     def get_deletion_limit(self, head_round: int) -> int:
-        """Returns the round before which replicas may delete rounds: that of the second newest snapshot.
+        """Returns the round of the second newest snapshot, before which replicas may delete rounds.
 
-        The newest one may not be on a disk yet, and a joiner may still be loading the one before.
+        The newest snapshot may not be on a disk yet, and a joining worker may still be loading the previous snapshot.
         """
         return self.get_snapshot_round(max(head_round - self.manifest.snapshot_interval, 0))
 
@@ -247,7 +247,7 @@ class ModelState:
                 state_view[:] = 0
 
     def _rebase_layers(self, buffers: Bytes, rebased_layers: RebasedLayers) -> None:
-        """Takes those layers' statistics from `buffers`, and keeps their function."""
+        """Takes the statistics of `rebased_layers` from `buffers`, and adjusts weight and bias to compensate."""
         for index, epsilon in rebased_layers:
             layer = self.slicing.batch_norm_layers[index]
             assert layer.affine is not None

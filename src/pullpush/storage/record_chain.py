@@ -9,7 +9,7 @@ from pullpush.storage.sources import Source, check_parent
 
 
 class RecordChain:
-    """Consecutive commits. A record is accepted only if parent links connect it with those accepted before."""
+    """A chain of consecutive commits, which accepts a record only if parent links connect it with the chain."""
 
     def __init__(self) -> None:
         self._commits: dict[int, Commit] = {}
@@ -27,7 +27,7 @@ class RecordChain:
         raise UnavailableError(f"the replicas have round {head.round}, but round {newest_round} was read before")
 
     async def accept_records(self, source: Source, records: Sequence[Record]) -> None:
-        """Adds consecutive records, and reads from `source` those that lie between them and the chain.
+        """Adds consecutive `records`, and reads any records between them and the chain from `source`.
 
         Raises IntegrityError, and leaves the chain unchanged, if they belong to another history.
         """

@@ -1,4 +1,4 @@
-"""Files at an fsspec URL, such as s3://bucket/night. Credentials come from where that file system looks for them."""
+"""Files at an fsspec URL, such as s3://bucket/night. Each file system finds its credentials in its usual way."""
 
 import contextlib
 import errno
@@ -18,9 +18,9 @@ _URL_PATTERN = re.compile(r"(?P<scheme>[a-z][a-z0-9+.-]*)://(?P<user>[^/?#]*@)?(
 
 
 class RemoteLocation:
-    """A file or a directory. Raises ConfigError if access is denied or the name is invalid, else UnavailableError.
+    """A remote file or directory. No error message contains the URL's password or query.
 
-    No message has the URL's password or query.
+    Methods raise ConfigError if access is denied or the name is invalid, and otherwise UnavailableError.
     """
 
     def __init__(self, url: re.Match[str]) -> None:
@@ -47,7 +47,7 @@ class RemoteLocation:
 
     @contextlib.contextmanager
     def _access(self, name: str) -> Iterator[str]:
-        """Yields the file system's path of `name`. Each file system has exceptions of its own."""
+        """Yields the file system's path of `name`, and converts the file system's own exceptions."""
         try:
             yield posixpath.join(self._root, name) if name else self._root
         except Exception as error:
@@ -62,7 +62,7 @@ class RemoteLocation:
             return bool(self._file_system.isfile(path))
 
     def list_names(self, directory: str = "") -> list[str]:
-        """Returns the names in `directory`, or none if it is missing."""
+        """Returns the names in `directory`, or [] if it is missing."""
         with self._access(directory) as path, contextlib.suppress(FileNotFoundError):
             return [posixpath.basename(entry) for entry in self._file_system.ls(path, detail=False)]
         return []
@@ -106,9 +106,9 @@ def parse_location(location: str | os.PathLike[str] | RemoteLocation) -> Locatio
 
 @contextlib.contextmanager
 def stage_file(location: Location, *, is_read: bool) -> Iterator[Path]:
-    """Yields a local path that is uploaded to `location` after the block. With `is_read`, it starts as a copy of that.
+    """Yields a local path that is uploaded to `location` after the block. With `is_read`, it is downloaded first.
 
-    A ConfigError from the block gets the URL in place of the path.
+    In a ConfigError from the block, the URL replaces the path.
     """
     if isinstance(location, Path):
         yield location

@@ -20,7 +20,7 @@ from pullpush.storage.archive import EVALUATIONS_FILE_NAME, INDEX_FILE_NAME
 from pullpush.storage.remote_files import RemoteLocation
 from pullpush.storage.store import THREAD_COUNT, TIMINGS_FILE_NAME, Store
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 _MIRRORED_PATTERNS = (

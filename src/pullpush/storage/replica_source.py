@@ -24,7 +24,7 @@ from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.storage.sources import RECORD_BATCH_SIZE, NoIntactCopyError, Source, check_parent
 from pullpush.transport.client import Transport
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 STATUS_TIMEOUT_SECONDS = 2.0
@@ -37,7 +37,7 @@ _Result = TypeVar("_Result")
 
 
 class ReplicaSource(Source):
-    """Reads from the replicas: first the one in `site`, and last those that failed most recently."""
+    """Reads from the replicas, preferring the replica in `site` and avoiding those that failed recently."""
 
     def __init__(self, transport: Transport, site: str | None = None, excluded: str | None = None) -> None:
         self._transport = transport
@@ -47,11 +47,11 @@ class ReplicaSource(Source):
         self._semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_READS_PER_REPLICA))
         self._call_semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_CALLS_PER_REPLICA))
         self._resumptions: dict[int, Resumption] = {}
-        """By generation: those that `read_view` has seen. The one that `head` follows is final."""
+        """The resumptions that `read_view` has seen, by generation. The resumption that `head` follows is final."""
         self.head: Record | None = None
         """The newest record known to be committed."""
-        self.is_given_up: Callable[[Record], bool] = lambda record: False
-        """Rejects the records of a replica that has not learned yet that the operator gave them up."""
+        self.is_discarded: Callable[[Record], bool] = lambda record: False
+        """Rejects records that `pullpush resume` has discarded, from a replica that does not know that yet."""
 
     def list_replicas(self) -> list[str]:
         """Returns the replicas in the order in which to try them."""
@@ -104,13 +104,16 @@ class ReplicaSource(Source):
         return await self.read_from_any(fetch_from)
 
     async def read_records(self, first: int, last: int) -> list[Record]:
-        """A replica's newest record can be an abandoned one, so each batch must have a successor or end in `head`."""
+        """Reads in batches. A replica's newest record may be abandoned, so a batch needs a successor or `head`."""
         head = self.head
         resumption = self._resumptions.get(head.generation if head else 0, NO_RESUMPTION)
         records: list[Record] = []
 
         def is_generation_known(record: Record | None) -> bool:
-            """`resumption` does not say which rounds an earlier `pullpush resume` gave up."""
+            """Returns whether `resumption` applies to `record`.
+
+            It does not cover what an earlier `resume` discarded.
+            """
             return record is not None and (
                 head is None
                 or record.generation >= head.generation
@@ -123,8 +126,8 @@ class ReplicaSource(Source):
             batch = routes.RECORDS.decode_reply(payload.data)
             for parent, child in itertools.pairwise(batch):
                 check_parent(parent.commit, child.commit)
-            is_given_up = any(self.is_given_up(record) or resumption.gives_up(record) for record in batch)
-            if is_given_up or (head and batch[-1].round == head.round and batch[-1] != head):
+            is_discarded = any(self.is_discarded(record) or resumption.discards_record(record) for record in batch)
+            if is_discarded or (head and batch[-1].round == head.round and batch[-1] != head):
                 raise IntegrityError(f"{path} from {name} does not match the committed record")
             if not is_generation_known(batch[-1]):  # The batch precedes the replica's own head.
                 status = await self._transport.call(name, routes.REPLICA_STATUS, None, idle_seconds=READ_IDLE_SECONDS)
@@ -147,7 +150,7 @@ class ReplicaSource(Source):
         return await self.fetch(routes.SNAPSHOT.get_path(commit.round, commit.attempt, index))
 
     async def read_timings(self) -> list[RoundTimings]:
-        """Returns what every reachable replica has, duplicates included. Raises UnavailableError if none answers."""
+        """Returns all reachable replicas' timings, with duplicates. Raises UnavailableError if no replica answers."""
         causes = []
 
         async def read_from(name: str) -> list[RoundTimings]:
@@ -171,7 +174,7 @@ class ReplicaSource(Source):
     async def read_view(
         self, min_round: int | None = None, is_enough: Callable[[ReplicaView], bool] = lambda view: False
     ) -> ReplicaView:
-        """Asks every replica for its status. One that is behind `min_round` first gets a second to reach it.
+        """Asks every replica for its status. A replica that is behind `min_round` first gets a second to reach it.
 
         Returns early once `is_enough` holds for the replies so far.
         """
@@ -188,7 +191,7 @@ class ReplicaSource(Source):
         return view
 
     async def report_log_outage(self) -> ReplicaView:
-        """Makes every replica confirm its next record with the commit log, and returns their statuses from then."""
+        """Makes every replica confirm its next record with the commit log, and returns their subsequent statuses."""
         return ReplicaView(self._transport.config, await self._call_replicas(routes.LOG_OUTAGE, None))
 
     async def send_log_id(self, log_id: LogId) -> None:

@@ -1,4 +1,4 @@
-"""Plans, stores and carries out a `Retention`, and reads the deleted rounds from their archive."""
+"""Merges, stores and applies a `Retention`, and reads the deleted rounds from their archive."""
 
 from __future__ import annotations
 
@@ -23,7 +23,7 @@ from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.sources import Source
 from pullpush.storage.store import Store
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 _FILE_NAME = "retention"
@@ -40,26 +40,26 @@ def merge_retentions(retentions: Iterable[Retention]) -> Retention:
 
 
 def is_own_history(store: Store, retention: Retention) -> bool:
-    """Returns False if `retention` may be about rounds that `resume` gave up, or about another run."""
+    """Returns False if `retention` may refer to rounds that `resume` discarded, or to another run."""
     record = store.find_record(retention.verified.round)
     return record is not None and record.commit.id == retention.verified
 
 
 def read_retention(store: Store) -> Retention:
-    """Returns what a replica has deleted. If that file is damaged, its peers have copies."""
+    """Returns a replica's retention, or NO_RETENTION if the file is missing or damaged. Its peers have copies."""
     with contextlib.suppress(IntegrityError):
         return msgspec.json.decode(read_checked(store.directory / _FILE_NAME).data, type=Retention)
     return NO_RETENTION
 
 
 def apply_retention(store: Store, retention: Retention) -> None:
-    """Stores `retention` and then deletes its rounds, so that after a crash none of them is taken for damage."""
+    """Stores `retention` and then deletes its rounds, so that after a crash no deleted round looks like damage."""
 
     def write_retention() -> None:
         write_checked(store.directory / _FILE_NAME, [msgspec.json.encode(retention)])
 
     is_written = False
-    with contextlib.suppress(OSError):  # On a full disk, only the deletion frees the space for it.
+    with contextlib.suppress(OSError):  # On a full disk, the write succeeds only after the deletion.
         write_retention()
         is_written = True
     check_pinned_paths()
@@ -81,7 +81,7 @@ class DeletedRounds:
         self._stores: dict[str, Store] = {}
 
     async def read_round(self, commit: Commit, source: Source, read: Callable[[Source], Awaitable[_Result]]) -> _Result:
-        """Returns `read(source)`, or for a deleted round the same from the archive."""
+        """Returns `read(source)`, or for a deleted round the result of `read` on the archive."""
         if commit.round not in self.retention:
             try:
                 return await read(source)
@@ -119,7 +119,7 @@ def _open_archive(archive: str) -> Store:
 
 
 class RetainedSource(Source):
-    """`source`, and the archive for the rounds that are deleted there."""
+    """Reads from `source`, and from the archive the rounds that `source` has deleted."""
 
     def __init__(self, source: Source, deleted: DeletedRounds) -> None:
         self._source = source

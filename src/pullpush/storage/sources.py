@@ -14,7 +14,7 @@ from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.records import Commit, Record
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import ModelState, Slicing
 
 RECORD_BATCH_SIZE = 256
@@ -27,7 +27,7 @@ class NoIntactCopyError(IntegrityError, UnavailableError):
 
 
 class Source(ABC):
-    """Reads raise a transient error if the data is not available intact."""
+    """A source of committed rounds. A read raises a transient error if no intact copy is available."""
 
     @abstractmethod
     async def read_records(self, first: int, last: int) -> list[Record]:
@@ -50,7 +50,7 @@ class Source(ABC):
         return await gather_all(self.read_aggregate_slice(slicing, commit, index) for index in slicing.indices)
 
     async def load_snapshot(self, state: ModelState, commit: Commit, first_commit: Commit | None = None) -> None:
-        """Sets `state` to the snapshot of `commit` and checks the model hash. `first_commit` is that of round 0."""
+        """Sets `state` to the snapshot of `commit` and checks the model hash. `first_commit` is round 0's commit."""
         for round_number, index in state.slicing.list_snapshot_parts(commit.round):
             origin = commit if round_number == commit.round else first_commit or (await self.read_record(0)).commit
             state.load_snapshot_part(round_number, index, await self.read_snapshot_part(origin, index))

@@ -16,7 +16,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.protocol.records import FORMAT_VERSION, Commit, Record, RoundTimings
 
-if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 TIMINGS_FILE_NAME = "timings.jsonl"
@@ -24,7 +24,7 @@ THREAD_COUNT = 16
 
 
 class Store:
-    """Every write is durable when it returns. Every read is verified, and raises IntegrityError otherwise.
+    """The files of one directory. Writes are durable on return. Reads raise IntegrityError unless they verify.
 
     With `bypass_page_cache`, reads come from the disk, so they detect damage beneath a cached file.
     """
@@ -32,7 +32,7 @@ class Store:
     def __init__(self, directory: Path, *, bypass_page_cache: bool = False) -> None:
         self.directory = directory
         self.location = str(directory)
-        """How messages name the store."""
+        """The store's path or URL, for messages."""
         self._bypass_page_cache = bypass_page_cache
         self.rounds_directory = directory / "rounds"
         self._timings_path = directory / TIMINGS_FILE_NAME
@@ -50,11 +50,11 @@ class Store:
         return self.rounds_directory / f"{round_number:08}.{suffix}"
 
     def describe_path(self, path: Path) -> str:
-        """Returns how messages name a file under `directory`."""
+        """Returns the name of a file under `directory`, for messages."""
         return f"{self.location}/{path.relative_to(self.directory)}"
 
     def publish_files(self) -> None:
-        """Stores the files that were written to `directory` without this class. A local directory has them already."""
+        """Uploads the files that other code wrote to `directory`. Does nothing for a local store."""
 
     def _read_file(self, path: Path, offset: int = 0, size: int = -1) -> Bytes:
         if self._bypass_page_cache:
@@ -100,7 +100,7 @@ class Store:
             list(pool.map(self.write_record, records))
 
     def write_record(self, record: Record) -> None:
-        """Stores a record. Raises IntegrityError if its round has another intact one."""
+        """Stores a record. Raises IntegrityError if the store has a different intact record of its round."""
         path = self.get_path(record.round, "record")
         if self.find_record(record.round) not in (None, record):
             raise IntegrityError(

@@ -36,7 +36,7 @@ def verify_rounds(
     """Yields each of `records`, a parent chain from round 0, once its quorum, aggregate and snapshot are checked.
 
     Reads only `stores`, or the source of `run_read` if there are none. With `deleted`, the rounds that `stores` have
-    deleted come from their archive. `first` is a round with a snapshot, up to which an earlier call has verified them.
+    deleted come from their archive. `first` is a snapshot round, up to which an earlier call has verified `records`.
     """
     local_source: Source | None = DirectorySource(stores) if stores else None
     if local_source and deleted:
@@ -79,7 +79,7 @@ def verify_rounds(
 
 
 def _is_snapshot_part_pending(stores: Sequence[Store], commit: Commit, index: int, last_round: int) -> bool:
-    """Returns whether replicas have yet to write a part. They do so in the background, during the next round."""
+    """Returns whether a snapshot part is still pending. Replicas write it in the background during the next round."""
     if not stores or commit.round < max(last_round - 1, 1):
         return False
     return not any(store.get_path(commit.round, f"{commit.attempt}.snapshot{index}").exists() for store in stores)

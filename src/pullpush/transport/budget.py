@@ -1,7 +1,7 @@
-"""What one worker certificate may cost one server. See journal/worker-budget.md.
+"""The resource budget of one worker certificate at one server. See journal/worker-budget.md.
 
-An honest worker's traffic grows with the round rate and the model, so no fixed rate fits. Each resource is therefore
-a token bucket that refills slowly with time and by an honest worker's needs with every round.
+An honest worker's traffic grows with the round rate and the model, so no fixed rate fits. Each resource is therefore a
+token bucket that refills slowly with time and by an honest worker's needs with every round.
 """
 
 import asyncio
@@ -22,7 +22,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Limit(NamedTuple):
-    """The size of a token bucket, and what refills it."""
+    """A token bucket's capacity, and its refill per second and per round."""
 
     capacity: float
     per_second: float
@@ -38,11 +38,11 @@ BASE_LIMITS: Mapping[Resource, Limit] = {
     "sent bytes": Limit(capacity=2**28, per_second=2**20),
     "log lines": Limit(capacity=10, per_second=1 / 60),
 }
-"""Enough for a server that transfers no slices."""
+"""The limits of a server that transfers no slices."""
 
 
 class _Bucket:
-    """Counts what is spent and not what is left, so that a larger limit takes effect at once."""
+    """A token bucket. It counts the spent tokens, not the remaining ones, so that a larger limit applies at once."""
 
     def __init__(self) -> None:
         self.spent = 0.0
@@ -59,13 +59,13 @@ class Budget:
         """The index or the host that the certificate names."""
         self.label = f"{'host' if isinstance(worker, str) else 'worker'} {worker}"
         self.worker_count = 1
-        """The workers that share the certificate. It multiplies each capacity and each rate per second."""
+        """The number of workers that share the certificate, which multiplies each capacity and each rate per second."""
         self.limits = limits
         self._buckets = {resource: _Bucket() for resource in limits}
         self._refunded = Signal()
 
     def spend(self, resource: Resource, amount: float = 1) -> None:
-        """Takes tokens, even if there are none."""
+        """Takes `amount` tokens, even if that makes the balance negative."""
         self._refill(resource).spent += amount
 
     def refund(self, resource: Resource, amount: float = 1) -> None:
@@ -85,7 +85,7 @@ class Budget:
         return self._compute_deficit(resource) > 0
 
     async def wait_for_token(self, resource: Resource) -> None:
-        """Returns once at least one token is left, to the callers in the order of their calls."""
+        """Returns once at least one token is left. Concurrent callers return in the order of their calls."""
         bucket = self._buckets[resource]
         async with bucket.queue:
             while (deficit := self._compute_deficit(resource)) > 0:
@@ -108,7 +108,7 @@ class Budget:
 
 
 class Budgets(dict[int | str, Budget]):
-    """A server's budgets by `Budget.worker`. They outlive connections, and only the authority can add one."""
+    """A server's budgets by `Budget.worker`. They outlive connections, and a new one needs a new certificate."""
 
     def __init__(self) -> None:
         super().__init__()

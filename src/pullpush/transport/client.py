@@ -63,7 +63,7 @@ class Transport:
         self._is_worker = identity.role == "worker"
         self.known_servers = KnownServers(config, identity.role)
         self.auditor_addresses: dict[str, tuple[str, int]] = {}
-        """By `Identity.dns_name`, which requests take in place of a server's name."""
+        """Each auditor's host and port by its `Identity.dns_name`, which requests accept as a server's name."""
         self._has_response = False
         self._connect_timeouts: dict[str, float] = {}
         connector = aiohttp.TCPConnector(
@@ -97,10 +97,10 @@ class Transport:
     async def follow_config(
         self, get_manifest: Callable[[], Manifest | None] = lambda: None, *, is_reader: bool = False
     ) -> None:
-        """Reloads the cluster file when it changes, and what `init` or another process of this host has stored.
+        """Reloads the cluster file when it changes, and the server list that `init` or another local process stores.
 
-        A reader may predate the run, so it adopts any valid edit until a server has answered it. So does a server
-        that started with fixed settings that contradict `get_manifest()`, which therefore adopts the corrected file.
+        A reader may predate the run, so it adopts any valid edit until a server has answered it. A server whose fixed
+        settings contradict `get_manifest()` also adopts any valid edit, so that its file can be corrected.
         """
 
         def are_settings_fixed() -> bool:
@@ -123,12 +123,12 @@ class Transport:
         await race(follow_cluster_file(), follow_other_files())
 
     def get_replicas(self) -> dict[str, ServerSpec]:
-        """Returns the listed replicas, and the removed ones that may still count, by name."""
+        """Returns the listed replicas, and the removed replicas that may still vote, by name."""
         leaving = self.known_servers.server_list.leaving_replicas
         return {spec.name: spec for spec in (*leaving, *self.config.get_servers("replica"))}
 
     async def exchange_servers(self, server: str) -> None:
-        """Learns the server list of `server`, which in turn learns this process's unless that is a worker."""
+        """Learns the server list of `server`, and sends this process's list unless it is a worker."""
         own_list = None if self._is_worker else self.known_servers.server_list
         self.known_servers.learn_list(
             await self.call(server, routes.SERVERS, own_list, idle_seconds=WEBSOCKET_PING_SECONDS)
@@ -150,7 +150,7 @@ class Transport:
 
     @contextlib.contextmanager
     def _adapt_connect_timeout(self, server: str) -> Iterator[float]:
-        """Yields the timeout. A worker doubles it at each expiry, or a fleet's retries could starve every handshake."""
+        """Yields the connect timeout. A worker doubles it on expiry, or a fleet's retries could starve handshakes."""
         connect_seconds = self._connect_timeouts.get(server, CONNECT_TIMEOUT_SECONDS)
         try:
             yield connect_seconds

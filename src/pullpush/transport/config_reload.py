@@ -16,7 +16,7 @@ _logger = logging.getLogger(__name__)
 async def watch_cluster_file(
     config: Config, are_settings_fixed: Callable[[], bool] = lambda: True
 ) -> AsyncIterator[Config]:
-    """Yields each later version of `config` that is valid and that the run can adopt. Logs why another is ignored."""
+    """Yields each later version of `config` that is valid and that the run can adopt. Logs why others are ignored."""
     loaded_version = logged_error = None
     while True:
         await asyncio.sleep(_POLL_SECONDS)
@@ -26,7 +26,7 @@ async def watch_cluster_file(
             if version == loaded_version:
                 continue
             config = _reload_config(config) if are_settings_fixed() else Config.load(config.path)
-        except (OSError, ConfigError) as error:  # The next poll reads the file again, since a read can fail by itself.
+        except (OSError, ConfigError) as error:  # The next poll retries, since the error may be transient.
             if str(error) != logged_error:
                 _logger.warning("ignoring the changed cluster file: %s", error)
             logged_error = str(error)

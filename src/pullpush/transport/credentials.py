@@ -22,8 +22,8 @@ AUDIT_SECRET_BYTE_COUNT = 32
 HOST_VARIABLE = "PULLPUSH_HOST"
 HOST_URI_PREFIX = "pullpush:host:"
 """A worker host's certificate has its name in a URI, since a common name is limited to 64 bytes."""
-_CHECKED_SEED_PREFIX = b"\t"  # It survives a truncation, and every release ignores it.
-_SEED_MODULUS = 2**61 - 1  # A prime. A generated seed has the remainder 1, so a changed digit shows.
+_CHECKED_SEED_PREFIX = b"\t"  # Marks a checksummed seed even after a truncation; every release ignores it.
+_SEED_MODULUS = 2**61 - 1  # A prime. A generated seed has the remainder 1, which reveals a changed digit.
 _MIN_CHECKED_SEED = 2**128  # Releases up to 0.2.1 generated smaller seeds, with any remainder.
 
 
@@ -31,8 +31,8 @@ _MIN_CHECKED_SEED = 2**128  # Releases up to 0.2.1 generated smaller seeds, with
 class Identity:
     """A role and a name: the common name `<role>:<name>` of a certificate.
 
-    A worker's name is that of its host if `is_host`. Otherwise it is the only index that the certificate can use, as
-    on 127.0.0.1 and in the bundles of releases up to 0.2.3.
+    If `is_host`, a worker's name is its host's name. Otherwise the name is the only index that the certificate can use,
+    as on 127.0.0.1 and in the bundles of releases up to 0.2.3.
     """
 
     role: str
@@ -71,7 +71,7 @@ ETCD_CLIENT = Identity("log", "client")
 
 
 def get_host_identity(host: str, index: int | None = None) -> Identity:
-    """Returns the identity that `init` certifies for a worker host or a spare, as worker `index` if that is given."""
+    """Returns the identity that `init` certifies for a worker host or a spare, acting as worker `index` if given."""
     if index is not None and host == get_worker_name(index):
         return Identity("worker", str(index))
     return Identity("worker", host, is_host=True, index=index)
@@ -85,9 +85,9 @@ def list_worker_identities(config: Config) -> set[Identity]:
 
 
 def find_worker_identity(config: Config, index: int, host: str | None = None) -> Identity:
-    """Returns worker `index` on `host`, or else on the launcher's host, or else on the one that the file lists."""
+    """Returns the identity of worker `index` on `host`; by default on the launcher's host or the listed host."""
     identity = get_host_identity(host or os.environ.get(HOST_VARIABLE) or config.worker_hosts[index], index)
-    stored = Identity("worker", str(index))  # A bundle of a release up to 0.2.3 has only these.
+    stored = Identity("worker", str(index))  # The only kind of certificate in bundles up to release 0.2.3.
     has_host_file, has_stored_file = (
         (config.credentials_directory / candidate.file_name).exists() for candidate in (identity, stored)
     )

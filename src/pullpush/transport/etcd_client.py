@@ -15,10 +15,10 @@ from pullpush.transport.resolver import HostResolver
 
 
 class EtcdClient:
-    """Pooled connections. Create it inside the event loop.
+    """Pooled connections to etcd. Create it inside the event loop.
 
     `timeout_seconds` bounds each read, and the name lookup and the connection together. A `resolver` that outlives the
-    client keeps the addresses of a lookup that took longer.
+    client keeps the addresses from a lookup that exceeded the timeout.
     """
 
     def __init__(

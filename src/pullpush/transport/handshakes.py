@@ -1,7 +1,7 @@
-"""Runs a server's TLS handshakes on threads, in an order that keeps it useful when thousands of workers connect.
+"""Runs a server's TLS handshakes on threads, in an order that avoids collapse when thousands of workers connect.
 
-A handshake takes 1 to 6 ms, depending on the host's OpenSSL configuration. On the event loop and in order of arrival,
-those of a large fleet would cost the leader its lease, and each would end only after its client had timed out.
+A handshake takes 1 to 6 ms, depending on the host's OpenSSL configuration. On the event loop and in order of arrival, a
+large fleet's handshakes would cost the leader its lease, and each would end only after its client had timed out.
 """
 
 import asyncio
@@ -36,7 +36,7 @@ class HandshakeQueue:
         self._start_steps()
 
     def _start_steps(self) -> None:
-        # One more than the threads can take, so that none idles until the event loop's next turn.
+        # One more step than there are threads, so that no thread idles until the event loop's next iteration.
         while self._running_count <= THREAD_COUNT and (self._later_steps or self._first_steps):
             step = self._later_steps.popleft() if self._later_steps else self._first_steps.pop()
             if not step.is_obsolete():

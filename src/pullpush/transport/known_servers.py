@@ -32,7 +32,7 @@ def load_known_config(path: str | PathLike[str], role: str = "operator") -> Conf
 
 
 class KnownServers:
-    """`config` is the cluster file with the servers and the `finish_by` of `server_list`."""
+    """Merges server lists. `config` is the cluster file with the servers and the `finish_by` of `server_list`."""
 
     def __init__(self, file_config: Config, role: str) -> None:
         self._role = role
@@ -85,7 +85,10 @@ class KnownServers:
             self.changed.notify()
 
     def _needs_storing(self) -> bool:
-        """A server is also a witness of the list for replicas with old disks. Others store only what the file lacks."""
+        """Returns whether to store the list.
+
+        Servers always do, for replicas with old disks; others only if it is new.
+        """
         if self._role in _SERVER_ROLES or self._stored_list:
             return self.server_list.position > (0, 0) or bool(self.server_list.moves)
         configs = self.config, self.file_config
@@ -99,7 +102,7 @@ class KnownServers:
         try:
             write_checked(path, [content])
         except OSError:
-            with contextlib.suppress(OSError):  # The next start then has only the bundle's addresses.
+            with contextlib.suppress(OSError):  # If this fails too, the next start has only the bundle's addresses.
                 create_directory(fallback_path.parent)
                 write_checked(fallback_path, [content])
 
@@ -119,7 +122,7 @@ def read_authority(config: Config) -> str:
 
 
 def _apply_list(file_config: Config, server_list: ServerList, *, has_pending_version: bool) -> Config:
-    """Returns `file_config` with the servers of `server_list`, at their newest addresses if that is a valid file."""
+    """Returns `file_config` with the servers of `server_list`, at their newest addresses if the result is valid."""
     run = file_config.run
     committed = server_list.servers or file_config.document.servers
     servers = _add_pending_servers(committed, file_config) if has_pending_version else committed
@@ -142,9 +145,9 @@ def _apply_list(file_config: Config, server_list: ServerList, *, has_pending_ver
 
 
 def _add_pending_servers(committed: tuple[ServerSpec, ...], file_config: Config) -> tuple[ServerSpec, ...]:
-    """Returns `committed` with the file's further servers, without which there may be no leader to commit them.
+    """Returns `committed` plus the file's added servers, without which there may be no leader to commit them.
 
-    The file's etcd members replace the committed ones, since the start of a cluster needs all of its members.
+    The file's etcd members replace the committed members, since starting a cluster needs all of its members.
     """
     members = [spec for spec in committed if spec.role == "etcd"]
     servers = {spec.name: spec for spec in (*file_config.servers.values(), *committed) if spec.role != "etcd"}

@@ -24,7 +24,7 @@ async def measure_link_rate(transport: Transport, server: str) -> float:
         )
         return time.monotonic() - started_at
 
-    await time_transfer(0)  # The handshakes.
+    await time_transfer(0)  # Opens the connections, so that the handshakes are not timed.
     rate = 0.0
     for size in _STREAM_SIZES:
         seconds = await time_transfer(size)

@@ -1,4 +1,4 @@
-"""An authenticated connection. A worker's is charged to its budget, and is not read while that is exhausted."""
+"""An authenticated connection. A worker's traffic is charged to its budget, and is not read while that is exhausted."""
 
 import asyncio
 import contextvars
@@ -16,14 +16,14 @@ from pullpush.transport.handshakes import HandshakeQueue
 from pullpush.transport.tls import TlsConnection
 
 MAX_CONNECTIONS_PER_WORKER = 96
-"""One more closes the oldest, so that a restarted worker never waits for its predecessor's to time out."""
+"""A further connection closes the oldest, so that a restarted worker never waits for stale connections to time out."""
 MAX_UNREQUESTED_BYTES = 256 * 1024
-"""What can arrive before a request is dispatched: its head, what aiohttp buffers of its body, and one more read."""
+"""The most that can arrive before a request is dispatched: its head, the body that aiohttp buffers, and one read."""
 _SERVER_WRITE_BUFFER_SIZE = 512 * 1024
 _WORKER_WRITE_BUFFER_SIZE = 32 * 1024
 _WEBSOCKET_READ_SIZE = 2048
 _OVERHEAD_BYTES = 256
-"""Charged for each read and each TLS record, since many small ones cost more than their bytes."""
+"""Charged for each read and each TLS record, since small reads cost more CPU time than their size suggests."""
 
 _logger = logging.getLogger(__name__)
 
@@ -56,7 +56,7 @@ class FrameCounter:
 
 
 class WorkerAccounts:
-    """What a server keeps about each worker certificate across its connections."""
+    """A server's budgets, connections and byte counts for the worker certificates."""
 
     def __init__(self, count_indices: Callable[[str], int] = lambda _: 1) -> None:
         self.budgets = Budgets()
@@ -66,7 +66,7 @@ class WorkerAccounts:
         self._count_indices = count_indices
 
     def update_budget(self, peer: Identity) -> Budget:
-        """Returns a worker's budget. That of a host grows with the indices that `count_indices` gives it."""
+        """Returns a worker's budget, after scaling a host's budget to its number of indices."""
         if not peer.is_host:
             return self.budgets[int(peer.name)]
         budget = self.budgets[peer.name]
@@ -75,7 +75,7 @@ class WorkerAccounts:
 
 
 class PeerConnection(TlsConnection):
-    """`peer` is set by the handshake, and so is `budget` if the peer is a worker."""
+    """A server's connection to one peer. The handshake sets `peer`, and `budget` if the peer is a worker."""
 
     def __init__(
         self,
@@ -113,7 +113,7 @@ class PeerConnection(TlsConnection):
             self._accounts.sent_byte_count += len(data)
 
     def register_request(self, request: web.BaseRequest) -> None:
-        """Allows the bytes of a request that is being dispatched."""
+        """Accounts for the bytes of a request that is being dispatched, and aborts a worker's disallowed request."""
         if self.budget:
             self._accounts.update_budget(self.peer)
         if "Transfer-Encoding" in request.headers:
@@ -127,7 +127,7 @@ class PeerConnection(TlsConnection):
             self._abort_worker("pipelined requests")
 
     def start_counting_frames(self) -> None:
-        """Call it before the reply that upgrades the connection."""
+        """Starts charging WebSocket frames to the budget. Call it before the reply that upgrades the connection."""
         if self.budget:
             if self._unrequested_data:  # The counter would start in the middle of a frame.
                 self._abort_worker("data before the WebSocket handshake ended")

@@ -1,4 +1,4 @@
-"""Name resolution in which a name that gets no answer delays no other.
+"""Name resolution in which an unanswered lookup delays no other lookup.
 
 See journal/bugs/hang-2-unanswered-lookups.md.
 """
@@ -26,7 +26,7 @@ def _look_up_host(host: str, result: concurrent.futures.Future[_Addresses]) -> N
 
 
 class HostResolver(AbstractResolver):
-    """Runs at most one lookup per host, each on its own thread. uvloop's resolver runs two at a time in all."""
+    """Runs at most one lookup per host, each on its own thread. uvloop's resolver runs only two lookups at a time."""
 
     def __init__(self) -> None:
         self._lookups: dict[str, concurrent.futures.Future[_Addresses]] = {}
@@ -35,7 +35,7 @@ class HostResolver(AbstractResolver):
     async def resolve(
         self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_UNSPEC
     ) -> list[ResolveResult]:
-        """Returns the addresses of every family, or the previous ones if the lookup fails or is slow."""
+        """Returns the addresses of every family, or the previous addresses if the lookup fails or is slow."""
         lookup = self._start_lookup(host)
         try:
             async with asyncio.timeout(_REFRESH_TIMEOUT_SECONDS if host in self._addresses else None):
@@ -56,7 +56,7 @@ class HostResolver(AbstractResolver):
         if previous := self._lookups.get(host):
             if not previous.done():
                 return previous
-            if previous.exception() is None:  # It may have ended after its callers' timeout.
+            if previous.exception() is None:  # The lookup may have ended after its callers' timeout.
                 self._addresses[host] = previous.result()
         lookup: concurrent.futures.Future[_Addresses] = concurrent.futures.Future()
         lookup.set_running_or_notify_cancel()  # One caller's cancellation must not cancel it for the others.

@@ -48,7 +48,7 @@ WORKER_BUFFER_SIZE = 32 * 1024
 _MAX_HEADER_BYTES = 128 * 1024
 """The header of an audited contribution has a rate sum for each of up to MAX_TENSOR_COUNT tensors."""
 _BLOB_PATTERN = re.compile(r"([0-9]{1,18})/([0-9A-Za-z][0-9A-Za-z-]{0,63})/([0-9]{1,9})")
-"""An aggregator forwards such a path under its own identity, which has no budget."""
+"""Validates a blob's path strictly, since an aggregator forwards it under its own identity, which has no budget."""
 
 _logger = logging.getLogger(__name__)
 
@@ -100,7 +100,7 @@ class Call:
             async for chunk in iterate_chunks(payload, WORKER_CHUNK_SIZE if self.peer.role == "worker" else CHUNK_SIZE):
                 await response.write(chunk)
         except PullPushError:
-            self.connection.abort()  # The peer would take an error reply for the rest of the body.
+            self.connection.abort()  # The peer would read an error reply as the rest of the body.
             raise
         return response
 
@@ -146,7 +146,7 @@ class Service(ABC):
 
     @property
     def roster(self) -> Roster:
-        """The run's roster if this server knows it, and else that of its cluster file."""
+        """The run's roster if this server knows it, and otherwise the cluster file's."""
         if (membership := self.membership_config.membership) and membership.roster:
             return membership.roster
         if self._file_roster[0] is not (config := self.transport.config):
@@ -185,7 +185,7 @@ class Service(ABC):
         return first_hosts[index] if index < len(first_hosts) else get_worker_name(index)
 
     def get_worker_index(self, call: Call, revoked: Collection[int]) -> int:
-        """Returns the calling worker's index. Refuses one that its host may not use, or that is in `revoked`."""
+        """Returns the calling worker's index. Refuses an index that its host may not use, or that is in `revoked`."""
         index = call.parse_worker_index()
         if refusal := self.roster.find_refusal(self.get_host(call), index, revoked):
             raise RefusedError(*refusal)
@@ -222,7 +222,8 @@ class Service(ABC):
     async def _admit_request(self, budget: Budget | None) -> AsyncIterator[None]:
         """Holds a worker's request until its budget allows it.
 
-        Failed requests have a bucket of their own, so that the retries of an outage leave the tokens for catching up.
+        Failed requests have their own bucket, so that retries during an outage do not use up the tokens for catching
+        up.
         """
         if budget is None:
             yield
@@ -252,7 +253,7 @@ class Service(ABC):
 
     async def _dispatch(self, request: web.BaseRequest) -> web.StreamResponse:
         connection = request.transport
-        if not isinstance(connection, PeerConnection):  # It has already closed.
+        if not isinstance(connection, PeerConnection):  # The connection has already closed.
             return web.Response(status=400)
         connection.register_request(request)
         route, *arguments = request.path[1:].split("/")

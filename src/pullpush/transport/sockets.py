@@ -39,14 +39,14 @@ def create_listener(host: str, port: int) -> socket.socket:
 
 
 def is_listening(server: ServerSpec) -> bool:
-    """Returns whether the server's port accepts a connection, as that of etcd does even without a quorum."""
+    """Returns whether the server's port accepts a connection, as etcd's does even without a quorum."""
     with contextlib.suppress(OSError), socket.create_connection((server.host, server.port), timeout=3):
         return True
     return False
 
 
 def prepare_connection(connection: socket.socket) -> socket.socket:
-    """Returns a worker's socket, which now detects a dead peer and which a forked child does not keep open."""
+    """Enables dead-peer detection on `connection`, keeps forked children from holding it open, and returns it."""
     enable_dead_peer_detection(connection)
     _open_sockets.add(connection)
     return connection

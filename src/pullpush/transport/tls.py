@@ -14,7 +14,7 @@ from pullpush.transport.handshakes import HandshakeQueue, HandshakeStep
 HANDSHAKE_TIMEOUT_SECONDS = 60.0
 READ_SIZE = 64 * 1024
 _MAX_RECORD_SIZE = 16 * 1024
-_WRITE_SIZE = 32 * 1024  # A memory BIO never shrinks, so it is emptied after this much.
+_WRITE_SIZE = 32 * 1024  # A memory BIO never shrinks, so it is drained after this many bytes.
 _read_buffer = memoryview(bytearray(READ_SIZE))  # Each read is consumed before the next, so connections share it.
 
 
@@ -33,7 +33,7 @@ class TlsConnection(asyncio.BufferedProtocol, asyncio.Transport):
         self._handshakes = handshakes
         self._has_started_handshake = False
         self._deferred_data: list[bytes] | None = None
-        """What arrived while a step of the handshake is queued or running, which then owns `_tls` and its buffers."""
+        """Data that arrived while a handshake step is queued or running. That step then owns `_tls` and its buffers."""
         self._pause_reasons: set[str] = set()
         self._read_size = READ_SIZE
 

@@ -24,11 +24,11 @@ _LAUNCHER_VARIABLES = (
     "PULLPUSH_PROCESS_TOKEN",
 )
 _RUN = RunSettings(rounds=20)
-"""The length of `pullpush run` without options."""
+"""The run's length when training alone, which equals the default of `pullpush run`."""
 
 
 def is_alone(cluster_file: str | PathLike[str] | None) -> bool:
-    """Returns whether nothing refers to a run. Any of a launcher's variables does, even if it is empty."""
+    """Returns whether neither `cluster_file` nor any launcher's variable is set. An empty variable counts as set."""
     return cluster_file is None and not any(name in os.environ for name in _LAUNCHER_VARIABLES)
 
 
@@ -51,7 +51,7 @@ def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Confi
 
 
 def announce_training_alone(length: str) -> None:
-    """`length` completes the sentence."""
+    """Prints that the script trains alone. `length` is a phrase such as "for 20 rounds"."""
     print(
         f"pullpush: no cluster file and no launcher, so this script trains alone, {length}, and commits nothing. "
         "Start it with `pullpush run` or `pullpush workers` to train with others.",
@@ -60,7 +60,7 @@ def announce_training_alone(length: str) -> None:
 
 
 class AloneWorker(ArrayWorker):
-    """Each round starts from the local model of the last, so the steps are those of ordinary training."""
+    """A worker without servers. Each round continues from the local model, as ordinary training does."""
 
     def __init__(self, tensors: Mapping[str, Array], specs: tuple[TensorSpec, ...]) -> None:
         self.config, self.index, self.seed = load_worker_config(), 0, 0
@@ -86,27 +86,27 @@ class AloneWorker(ArrayWorker):
 
     @property
     def verified_commit(self) -> Commit:
-        """Has only the number of finished rounds."""
+        """A placeholder commit whose `round` is the number of finished rounds."""
         return Commit(round=self._round_count, attempt="", parent_hash="", model_hash="")
 
     def close(self) -> None:
-        """There is nothing to leave."""
+        """Does nothing, since there is no run to leave."""
 
     def declare_classes(self, labels: Iterable[tuple[int, str]]) -> None:
-        """There is nobody to differ from."""
+        """Does nothing, since there are no other workers to compare with."""
 
     def wait_for_round(self) -> Round | None:
-        """See `ArrayWorker`."""
+        """Returns the next round, or None after the last."""
         count = self._round_count
         is_last = count + 1 == _RUN.rounds
         return Round(count + 1, count, "", _RUN.local_steps, 0.0, is_last=is_last) if count < _RUN.rounds else None
 
     def is_round_over(self, step_count: int) -> bool:
-        """See `ArrayWorker`."""
+        """Returns whether the round has had all its local steps."""
         return step_count >= _RUN.local_steps
 
     def finish_round(self, *arguments: Any, **options: Any) -> Outcome:
-        """Keeps the local model."""
+        """Commits the local model, in memory only."""
         self.arrays.committed.load_tensors(self.tensors)
         self._round_count += 1
         return Outcome(True)

@@ -75,12 +75,13 @@ class ArrayWorker:
 
     `tensors` holds the round's start after `begin_round`, and must hold the local model at `finish_round`. Its
     parameters are float32 views of `parameters`. After each local step, add `learning_rate * correction` to them.
-    Assigning to one of these arrays, or to `tensors`, copies the values into the existing memory.
-    An audited run refuses it, unless `has_replay_claims`: only `Worker` knows all that a round depends on.
+    Assigning to one of these arrays, or to `tensors`, copies the values into the existing memory. In an audited run the
+    constructor raises ConfigError unless `has_replay_claims` is set, as `Worker` does, since only `Worker` knows all
+    inputs of a round.
     """
 
     audit: AuditLink | None = None
-    """Present in an audited run."""
+    """The link to the auditors; None unless the run is audited."""
     _correction_files: CorrectionFiles | None = None
 
     @record_wait("idle")
@@ -108,7 +109,8 @@ class ArrayWorker:
             )
         self.index = resolve_worker_index(self.config, index)
         self.milestones: dict[str, float] = {}
-        """When the last round was `encoded`, `delivered`, `sealed`, `committed` and `verified`."""
+        """`time.monotonic()` at which the last round was `encoded`, `delivered`, `sealed`, `committed` and `verified`.
+        """
         self._thread = LoopThread()
         self._connection: Connection
         try:
@@ -136,12 +138,12 @@ class ArrayWorker:
 
     @property
     def parameters(self) -> Floats:
-        """The local model's, as one float32 array."""
+        """The local model's parameters, as one float32 array."""
         return self.arrays.parameters
 
     @property
     def start(self) -> Floats:
-        """The values of `parameters` at the round's start. They take memory only once they have been used."""
+        """The values of `parameters` at the round's start. The array is allocated on first use."""
         return self.arrays.consensus.start
 
     @property
@@ -176,7 +178,7 @@ class ArrayWorker:
         record_phase("closed")
 
     def begin_round(self) -> Round | None:
-        """Sets `tensors` to the start of the open round and returns it. Raises RunFailedError if the run failed.
+        """Sets `tensors` to the open round's start, and returns that Round. Raises RunFailedError if the run failed.
 
         Returns None once the run has ended; `tensors` is then the final committed model.
         """
@@ -189,7 +191,7 @@ class ArrayWorker:
         """Like `begin_round`, but leaves `arrays.load_start` to the caller."""
         committed = self._committed
         while (head := self._thread.run(self._connection.wait_for_head(0)).head).round > committed.commit.round:
-            self._consensus.drop_offset()  # It belongs to the round that was missed.
+            self._consensus.drop_offset()  # The offset belongs to a round that this worker missed.
             committed.advance_to(head)
             self._send_report(WorkerReport("verified", committed.commit.round))
         head = committed.commit
@@ -218,11 +220,14 @@ class ArrayWorker:
         return self._round
 
     def declare_classes(self, labels: Iterable[tuple[int, str]]) -> None:
-        """States the class name of each label index. If the others' differ, the next commit raises ConfigError."""
+        """Declares each label index's class name.
+
+        If other workers' names differ, the next commit raises ConfigError.
+        """
         self._thread.run(self._connection.declare_classes(ClassList.from_entries(labels)))
 
     def is_round_over(self, step_count: int) -> bool:
-        """Returns whether to stop after `step_count` steps: at H, or in time to deliver by the deadline."""
+        """Returns whether to stop after `step_count` steps: at `local_steps`, or in time to upload by the deadline."""
         record_progress(step_count)
         self._pauses.record_steps(step_count, time.monotonic())
         if step_count >= self._local_steps or self._is_superseded():
@@ -243,13 +248,16 @@ class ArrayWorker:
         metrics: MetricValues | None = None,
         on_encoded: Callable[[], None] | None = None,
     ) -> Outcome:
-        """Contributes `parameters - start` and blocks until the round is committed, with or without it.
+        """Contributes `parameters - start` and blocks until the round is committed, with or without this contribution.
 
-        `learning_rate_sums` is the learning rate summed over the steps taken, for all parameters or by name. If local
-        training diverged or `min_local_steps` was raised above `step_count`, it returns at once, and the next round
-        starts from the committed model. Raises ConfigError if `schedule_digest`, of up to 16 characters, is not empty
-        and differs in two rounds in a row from that of most workers with the same text before any colon.
-        `on_encoded` is called during the upload, while this thread has nothing else to do.
+        Returns at once if local training diverged or `min_local_steps` was raised above `step_count`; the next round
+        then starts from the committed model.
+
+        `learning_rate_sums` is the learning rate summed over the steps taken, for all parameters or by name.
+        `schedule_digest` identifies the learning-rate schedule in up to 16 characters, and is compared among the
+        workers whose digests have the same prefix before any colon. Raises ConfigError if a nonempty digest differs
+        from the majority's in two consecutive rounds. `on_encoded` is called during the upload, while this thread is
+        idle.
         """
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
@@ -260,7 +268,7 @@ class ArrayWorker:
             views.check_assignments()
         stopped_at = time.monotonic()
         train_seconds = stopped_at - self._timer.started_at - self._pauses.paused_seconds
-        # A loop with several steps per batch can pass H, and msgspec cannot encode a NumPy integer.
+        # A loop with several steps per batch can exceed `local_steps`, and msgspec cannot encode a NumPy integer.
         step_count = min(operator.index(step_count), self.config.run.local_steps)
 
         # Contribute: encode and upload the update, unless the round was committed during the local steps.
@@ -307,7 +315,8 @@ class ArrayWorker:
             self._send_report(WorkerReport("verified", verified_round, waited_seconds=time.monotonic() - stopped_at))
             record_contribution()
             if not self._is_plain_mean() and self._consensus.has_diverged(self.verified_commit.spread):
-                # The rule clipped the update, but its correction and offset would make the next rounds diverge too.
+                # The rule clipped the diverged update, but the drift correction and the offset that result from it
+                # would make the next rounds diverge too.
                 self._consensus.reset()
                 if self._correction_files:
                     self._correction_files.load_correction(verified_round)
@@ -332,7 +341,7 @@ class ArrayWorker:
         reply.manifest.check_config(self.config)
         self._min_local_steps = reply.membership.apply_to(self.config).min_local_steps
         self.algorithm = reply.manifest.get_algorithm(self.config)
-        """The run's `[algorithm]` table, with the value of each "auto"."""
+        """The run's `[algorithm]` table, with each "auto" resolved."""
         self.seed = reply.manifest.seed
         self._slicing = slicing = Slicing(reply.manifest)
         slicing.layout.check_specs(specs)
@@ -360,7 +369,7 @@ class ArrayWorker:
         self.tensors = arrays.tensors
 
     def _absorb_audited_round(self, header: ContributionHeader, head: Commit) -> None:
-        """Advances to the commit that has sealed `header`, and not beyond it, since a replay absorbs that commit."""
+        """Advances exactly to the commit that includes `header`, since an auditor's replay absorbs only that commit."""
         assert self.audit is not None
         if head.round > header.round:
             commits = self._thread.run(self._connection.join_run(self.verified_commit.id)).commits
@@ -394,7 +403,7 @@ class ArrayWorker:
         return announcement.sealed_nonce == header.nonce
 
     def _check_schedule(self, announcement: Announcement) -> None:
-        # A single difference can come from a rate that another math library rounds to the other side.
+        # Requires two consecutive mismatches, since another math library may round a single learning rate differently.
         self._outvoted_round_count = self._outvoted_round_count + 1 if announcement.has_other_schedule else 0
         if self._outvoted_round_count >= 2 and not announcement.head.is_final:
             raise ConfigError(

@@ -23,11 +23,11 @@ _logger = logging.getLogger(__name__)
 
 class _Mark(Struct, frozen=True):
     authority_hash: str
-    """Identifies the run by its certificate authority. Servers that start it again on empty disks draw a new run id."""
+    """Identifies the run by its certificate authority, since servers that restart on empty disks draw a new run id."""
     commit_id: AttemptId
     model_hash: str
     resumption: Resumption
-    """The operator's newest when the commit was the head. A later one clears the mark."""
+    """The newest resumption when the commit was the head. A later resumption clears the mark."""
 
 
 class ChainMark:
@@ -67,7 +67,7 @@ class ChainMark:
             await asyncio.sleep(_RETRY_SECONDS)
 
     def save_commit(self, commit: Commit, announcement: Announcement | None) -> None:
-        """Marks `commit` if it is the announced head. For any other, a `resume` may already have given it up."""
+        """Marks `commit` if it is the announced head. A `resume` may already have discarded any other commit."""
         if commit.round == 0 or announcement is None or announcement.head != commit:
             return
         mark = _Mark(self._authority_hash, commit.id, commit.model_hash, announcement.resumption or NO_RESUMPTION)
@@ -80,7 +80,7 @@ class ChainMark:
             self._has_warned = True
 
     def _load_marks(self) -> list[_Mark]:
-        """Returns the host's newest mark of each generation, without those that are damaged or of another run."""
+        """Returns the host's newest mark of each generation, skipping marks that are damaged or from another run."""
         marks = []
         for path in self._path.parent.glob("worker-*"):
             with contextlib.suppress(IntegrityError):

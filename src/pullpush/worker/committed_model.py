@@ -22,7 +22,7 @@ _logger = logging.getLogger(__name__)
 
 
 class CommittedModel:
-    """`state` is the model of `commit`, verified by its hash. The methods block the training thread."""
+    """Holds `state`, the model of `commit`, verified by its hash. The methods block the training thread."""
 
     def __init__(
         self, thread: LoopThread, connection: Connection, slicing: Slicing, consensus: ConsensusState, mark: ChainMark
@@ -44,7 +44,7 @@ class CommittedModel:
         self._load_snapshot(reply)
 
     def advance_to(self, head: Commit, is_included: bool = False) -> None:
-        """Advances to `head` or a later commit. Raises IntegrityError if that does not descend from `commit`.
+        """Advances to `head` or a later commit. Raises IntegrityError if the run does not descend from `commit`.
 
         If `head` is the next commit and `is_included`, the consensus state absorbs its aggregate.
         """
@@ -59,7 +59,7 @@ class CommittedModel:
         try:
             self._replay_commits(commits, is_included)
         except SupersededError:
-            if is_included:  # It may have absorbed some slices.
+            if is_included:  # The consensus state may have absorbed only some slices.
                 self._consensus.reset()
             self._load_snapshot(self._thread.run(self._connection.join_run(current.id)))
         except IntegrityError as error:
@@ -87,7 +87,7 @@ class CommittedModel:
         self._replay_commits(reply.commits)
 
     def _replay_commits(self, commits: list[Commit], is_included: bool = False) -> None:
-        """Advances the state from that of `commits[0]` to that of `commits[-1]`, and checks its hash."""
+        """Advances the state from `commits[0]` to `commits[-1]`, and checks the model hash."""
         observe = self._consensus.absorb_aggregate if is_included else None
         indices = order_slices(self.state.slicing, self._connection.index)
         for commit in commits[1:]:

@@ -27,7 +27,9 @@ _JOIN_ERRORS = {"revoked": RunFailedError, "version": ConfigError, "forked": Int
 _WARNING_SECONDS = 30.0
 _CONFIRMATION_SECONDS = 1.0
 _PROBE_SECONDS = 4.0
-"""The leader has replaced a lost aggregator by then, so the fault is in this worker's link to it."""
+"""The delay before probing an aggregator. By then the leader has replaced a lost one, so a failure means that this
+worker's link to it is at fault.
+"""
 
 _logger = logging.getLogger(__name__)
 
@@ -47,7 +49,7 @@ class Connection:
         self.index = index
         self.site = config.worker_sites[index] if index < config.worker_count else ""
         self.announcement: Announcement | None = None
-        """The newest round ever announced. It never goes back."""
+        """The announcement of the newest round. Its round never decreases."""
         self.opened_at = 0.0
         self.due_at = float("inf")
         """When the open round's contribution must have arrived, on this machine's monotonic clock."""
@@ -67,7 +69,7 @@ class Connection:
         self._subscriptions = start_task(maintain_tasks(self._list_coordinators, self._follow_coordinator))
 
     def _list_coordinators(self) -> list[str]:
-        """Includes the addresses, so that a move ends the attempt to connect to the former host."""
+        """Returns each coordinator's name and address, so that a move ends the attempt to connect to the old host."""
         return [f"{server.name} {server.address}" for server in self.transport.config.get_servers("coordinator")]
 
     async def _follow_coordinator(self, name_and_address: str) -> None:
@@ -101,8 +103,8 @@ class Connection:
                 return message
         except UnavailableError as error:
             self._last_problem = str(error)
-            # A refused upgrade has no body, so a plain request asks for the reason. Only the leader gives a final one,
-            # and its address may have changed.
+            # A refused WebSocket upgrade has no body, so a plain request asks for the reason. Only the leader gives a
+            # final reason, and its address may have changed.
             if getattr(error.__cause__, "status", None) == 409:
                 await self.transport.exchange_servers(name)
                 await self._call_join(name)
@@ -112,7 +114,7 @@ class Connection:
                 self._follow_leader(name)
 
     async def declare_classes(self, classes: ClassList) -> None:
-        """Has every coordinator compare `classes` with the other workers'. A conflict sets `error`."""
+        """Makes every coordinator compare `classes` with the other workers'. A conflict sets `error`."""
         self._classes = classes
         self._classes_changed.notify()
 
@@ -145,7 +147,10 @@ class Connection:
         return max(self._leaders, key=lambda leader: _get_precedence(self._leaders[leader][0]))
 
     async def _confirm_earlier_generation(self) -> None:
-        """Its leader has missed a `pullpush resume`, unless it can answer a join: then the run has dropped that."""
+        """Follows a leader of an earlier generation only if it can answer a join.
+
+        Such a leader has normally missed a `pullpush resume`. If it answers, the run has dropped that resumption.
+        """
         while self._leaders and self.announcement:
             name = self._select_leader()
             if (generation := self._leaders[name][0].generation) >= self.announcement.generation:
@@ -174,11 +179,11 @@ class Connection:
                     "has seen; restart the worker"
                 )
                 self.changed.notify()
-            elif name == sender:  # For `status`: a leader that is not deposed has lost rounds.
+            elif name == sender:  # Shown by `status`: unless this leader is deposed, the run has lost rounds.
                 start_task(self.send_report(WorkerReport("forked", previous.head.round), name))
             return
         if self._has_joined and previous and announcement.generation != previous.generation:
-            start_task(self.join_run(previous.head.id))  # Sets `error` if that round was given up.
+            start_task(self.join_run(previous.head.id))  # Sets `error` if that round was discarded.
         if previous is None or announcement.head.round > previous.head.round:
             self.opened_at = now
             self.due_at = float("inf")
@@ -220,9 +225,9 @@ class Connection:
             raise
 
     async def join_run(self, known: AttemptId | None = None, *, is_fork_fatal: bool = True) -> JoinReply:
-        """Returns the manifest and the commits since the newest snapshot, none older than an announced one.
+        """Returns the manifest and the commits from the newest snapshot to at least the announced head.
 
-        If they do not descend from the commit `known`, it raises IntegrityError and sets `error`, or, without
+        If they do not descend from the commit `known`, raises IntegrityError and sets `error`, or, without
         `is_fork_fatal`, raises RefusedError.
         """
         while True:
@@ -238,7 +243,7 @@ class Connection:
             await asyncio.sleep(RETRY_SECONDS)
 
     async def wait_for_auditors(self) -> None:
-        """Returns once `join_run` may name the auditors' environments, or after the leader's timeout or an error."""
+        """Returns once the auditors' environments are available from `join_run`, or after a timeout or an error."""
         with contextlib.suppress(*TRANSIENT_ERRORS):
             headers = {"Connection": "close"}
             await self.transport.call(self._leader_name, routes.AUDITORS_READY, None, headers=headers, idle_seconds=60)
@@ -252,7 +257,7 @@ class Connection:
                     await asyncio.shield(start_task(leader[1].send_bytes(msgspec.msgpack.encode(report))))
 
     def start_probing(self, aggregator: str) -> None:
-        """After a failed transfer, reports `aggregator` to the leader until it answers or the leader has lost it."""
+        """After a failed transfer, reports `aggregator` to the leader until it answers or leaves the placement."""
         if aggregator not in self._probes or self._probes[aggregator].done():
             self._probes[aggregator] = start_task(self._probe_aggregator(aggregator))
 

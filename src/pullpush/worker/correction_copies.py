@@ -16,7 +16,7 @@ _IDLE_SECONDS = 10.0
 
 
 class CorrectionCopies:
-    """No method raises for a lost aggregator: without a copy, a replacement only learns its correction again."""
+    """Uploads and downloads the copies. No method raises for a lost aggregator: a replacement can relearn instead."""
 
     def __init__(self, thread: LoopThread, connection: Connection) -> None:
         self._thread = thread
@@ -61,12 +61,13 @@ class CorrectionCopies:
                 await response.read()
         except TRANSIENT_ERRORS:
             self._failure_count += 1
-            if self._failure_count % len(names):  # A full disk must not cost an upload in every round.
+            # Retries until all aggregators have failed, since a full disk must not cost an upload in every round.
+            if self._failure_count % len(names):
                 return
         self._stored_period = get_copy_period(round_number, connection.index)
 
     async def _fetch_round_number(self, name: str) -> int:
-        """Returns 0 if the aggregator has no copy or does not answer."""
+        """Returns the round of the aggregator's copy, or 0 if it has none or does not answer."""
         with contextlib.suppress(*TRANSIENT_ERRORS, TimeoutError):
             async with asyncio.timeout(_IDLE_SECONDS):
                 headers = {"Connection": "close"}

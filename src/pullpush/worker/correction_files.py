@@ -1,7 +1,7 @@
 """Keeps a worker's drift correction across restarts. See journal/bugs/accuracy-17-late-restart.md.
 
-Two files are overwritten in turn, so a kill during a write leaves the previous one. They are not synced: a
-correction is only an estimate, and one that is COPY_INTERVAL rounds old serves as well as the last round's.
+Two files are overwritten in turn, so a kill during a write leaves the other file intact. They are not fsynced: a
+correction is only an estimate, and a correction that is COPY_INTERVAL rounds old serves as well as the last round's.
 """
 
 import contextlib
@@ -36,7 +36,7 @@ class CorrectionFiles:
         self, directory: Path, run_id: str, index: int, correction: Floats, copies: CorrectionCopies | None = None
     ) -> None:
         self._paths = [directory / f"worker-{index}.{slot}" for slot in range(2)]
-        """The first is overwritten next."""
+        """The two files; the first is overwritten next."""
         self._loaded_path = directory / f"worker-{index}.loaded"
         self._run_id = run_id
         self._correction = correction
@@ -45,7 +45,7 @@ class CorrectionFiles:
         self._saved_period: int | None = None
         self._unsaved_round: int | None = None
         self._has_warned = False
-        with contextlib.suppress(OSError):  # `save_correction` reports it.
+        with contextlib.suppress(OSError):  # `save_correction` reports the error.
             directory.mkdir(parents=True, exist_ok=True)
 
     def restore_correction(self, head_round: int) -> None:
@@ -64,9 +64,9 @@ class CorrectionFiles:
         decode_correction(_read_file(self._loaded_path), self._run_id, self._correction)
 
     def load_correction(self, head_round: int) -> int:
-        """Sets the correction to this run's newest intact one of `head_round` or earlier. Returns its round, or 0.
+        """Loads this run's newest intact correction of `head_round` or earlier. Returns its round, or 0.
 
-        Sets its file aside until the next save: a correction on which the script diverges would end every restart.
+        Renames its file until the next save, since a correction on which the script diverges would end every restart.
         """
         self._saved_period = self._unsaved_round = None
         with contextlib.suppress(OSError):
@@ -81,7 +81,7 @@ class CorrectionFiles:
         return 0
 
     def record_round(self, round_number: int) -> None:
-        """Notes that the correction has absorbed that round. Stores it after a load, and then once in each period."""
+        """Records that the correction has absorbed `round_number`. Saves it after a load, and then once per period."""
         self._unsaved_round = round_number
         is_upload_due = self._copies and self._copies.is_upload_due(round_number)
         if is_upload_due or get_copy_period(round_number, self._index) != self._saved_period:
@@ -124,7 +124,7 @@ class CorrectionFiles:
 
 
 def _read_file(path: Path, size: int = -1) -> Bytes:
-    """Returns no bytes if the file is missing or unreadable."""
+    """Returns up to `size` bytes of `path`, or an empty array if it is missing or unreadable."""
     with contextlib.suppress(OSError):
         return np.fromfile(path, np.uint8, count=size)
     return np.zeros(0, np.uint8)

@@ -20,7 +20,7 @@ from pullpush.worker.relay.group import RelayGroup, is_relay_useful
 from pullpush.worker.transfers import DOWNLOAD_IDLE_SECONDS, TransferSlots, order_slices
 
 MAX_CATCH_UP_COUNT = 16
-"""Committed blobs may have to come from a replica first, so more of those reads overlap."""
+"""The most concurrent downloads of committed blobs. It exceeds a prefetch's, since they may come from a replica."""
 
 
 class Downloader:
@@ -30,7 +30,7 @@ class Downloader:
         self._connection = connection
         self._slicing = slicing
         self.sealed_at = 0.0
-        """When the newest prefetch started."""
+        """The monotonic time at which the newest prefetch started."""
         self._catch_up_slots = asyncio.Semaphore(MAX_CATCH_UP_COUNT)
         self._prefetch_slots = TransferSlots()
         self._prefetch_outputs = [np.empty(slicing.get_aggregate_size(index), np.uint8) for index in slicing.indices]
@@ -44,7 +44,7 @@ class Downloader:
         connection.announcement_callbacks.append(self._start_prefetch)
 
     async def enable_prefetch(self, round_number: int) -> None:
-        """Downloads the aggregate of `round_number` as soon as it is sealed. The previous one must be applied."""
+        """Downloads the aggregate of `round_number` as soon as it is sealed. Apply the previous aggregate first."""
         self._prefetch_round = round_number
         self._start_prefetch()
 

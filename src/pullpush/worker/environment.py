@@ -24,7 +24,7 @@ FALLBACK_DIRECTORY_NAME = "data"
 
 
 def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Config:
-    """Loads the launcher's cluster file if there is one, so that a script need not change, and else `cluster_file`."""
+    """Loads the launcher's cluster file if there is one, and otherwise `cluster_file`."""
     if not (path := os.environ.get(CLUSTER_FILE_VARIABLE) or cluster_file):
         raise ConfigError("no cluster file: pass its path, or start the script with `pullpush run`")
     config = Config.load(path)
@@ -38,7 +38,7 @@ def get_world_size(config: Config) -> int:
 
 
 def _resize_fleet(config: Config, worker_count: int) -> Config:
-    """A replay must see the fleet as the worker did, although workers were added between the two files."""
+    """Returns `config` with `worker_count` workers, so that a replay sees the fleet as the audited worker did."""
     if worker_count == config.worker_count:
         return config
     entries = [

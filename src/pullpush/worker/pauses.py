@@ -18,26 +18,26 @@ class PauseTracker:
 
     def __init__(self) -> None:
         self.paused_seconds = 0.0
-        """In the open round."""
+        """The total of the pauses in the open round."""
         self._step_seconds = deque[float](maxlen=_STEP_SAMPLE_COUNT)
         self._pause_seconds = deque[float](maxlen=_PAUSE_SAMPLE_COUNT)
         self._pause_positions = deque[int](maxlen=_PAUSE_SAMPLE_COUNT)
         self._first_step_pauses = deque[float](maxlen=_FIRST_STEP_SAMPLE_COUNT)
-        """Preparing a round can make its first step slow. That recurs with the rounds, whatever their step counts."""
+        """The pauses in each round's first step, which preparing the round can cause whatever its step count."""
         self._position = 0
         """The steps of all rounds so far."""
         self._was_slow = False
         self.start_round(0.0)
 
     def start_round(self, now: float) -> None:
-        """Notes that the local steps begin."""
+        """Records that the local steps begin."""
         self.paused_seconds = 0.0
         self._step_count = 0
         self._stepped_at = now
         self._paused_until = float("-inf")
 
     def record_steps(self, step_count: int, now: float) -> None:
-        """Takes the number of steps in the open round so far."""
+        """Records that the open round has had `step_count` steps so far."""
         added_count = step_count - self._step_count
         self._step_count = step_count
         if added_count <= 0:
@@ -64,11 +64,11 @@ class PauseTracker:
         self._step_seconds.append(seconds / added_count)
 
     def extend_deadline(self, due_at: float) -> float:
-        """Returns when the round is due. If it is still open after a pause beyond `due_at`, the others paused too."""
+        """Returns `due_at`, extended by a pause past it: if the round is still open, the other workers paused too."""
         return due_at + self.paused_seconds if self._paused_until > due_at + MIN_PAUSE_SECONDS else due_at
 
     def predict_paused_seconds(self, step_count: int) -> float:
-        """Returns the pauses within a next round of `step_count` steps, if they keep their period."""
+        """Returns the expected pause time in a next round of `step_count` steps, if the pauses keep their period."""
         return self._predict_first_step_pause() + self._predict_periodic_pauses(step_count)
 
     def _predict_first_step_pause(self) -> float:

@@ -1,7 +1,7 @@
 """Gives a worker that is one process a process group of one rank. See journal/ranks.md.
 
-The launcher's RANK and WORLD_SIZE number the workers, but timm, torchvision and Accelerate take them for a request to
-start a process group, which would wait for the other workers. This module does not import torch.
+The launcher's RANK and WORLD_SIZE number the workers, but timm, torchvision and Accelerate interpret them as a request
+to start a process group, which would wait for the other workers. This module does not import torch.
 """
 
 import importlib.machinery
@@ -20,8 +20,8 @@ _MODULE_NAME = "torch.distributed.rendezvous"
 
 
 def isolate_process_group() -> None:
-    """Takes effect when torch is imported, or at once. Call it in a process that a launcher has started as a worker."""
-    if "TORCHELASTIC_RUN_ID" in os.environ:  # torchrun has replaced the variables by those of the worker's ranks.
+    """Patches torch's rendezvous, now or when torch is imported. Call it in a worker that a launcher has started."""
+    if "TORCHELASTIC_RUN_ID" in os.environ:  # torchrun has overwritten the variables for the worker's own ranks.
         return
     os.environ.setdefault("MASTER_ADDR", "127.0.0.1")  # Accelerate requires it. Nothing connects to it.
     if module := sys.modules.get(_MODULE_NAME):

@@ -26,13 +26,13 @@ class Round:
     parent_hash: str
     local_steps: int
     outer_momentum: float
-    """Of the step that will commit the round."""
+    """The momentum of the outer step that will commit the round."""
     min_local_steps: int = 1
     is_last: bool = False
     batch_norm: BatchNormState = NO_BATCH_NORM_STATE
     """The fleet's decisions up to the parent commit."""
     spread: float = 0.0
-    """Of the parent commit."""
+    """The `spread` of the parent commit."""
     gain_factor: float = 1.0
     """This worker's factor on `algorithm.drift_gain`, which follows from the shard sizes."""
 
@@ -46,9 +46,9 @@ class Outcome:
 
 
 class RoundArrays:
-    """One round is `load_start`, local steps on `tensors`, `record_work`, and `encode_slice` for each slice.
+    """The arrays of one worker. A round is `load_start`, local steps, `record_work`, and `encode_slice` per slice.
 
-    The caller advances `committed` in place, and has `consensus` absorb each aggregate that includes the upload.
+    The caller advances `committed` in place, and makes `consensus` absorb each aggregate that includes the upload.
     """
 
     def __init__(self, committed: ModelState, consensus: ConsensusState, algorithm: ResolvedSettings) -> None:
@@ -76,14 +76,17 @@ class RoundArrays:
             self.consensus.begin_round(self.committed.parameters, current.spread)
 
     def order_rate_sums(self, learning_rate_sums: float | Mapping[str, float]) -> Floats:
-        """Takes the learning rate summed over the steps, for all parameters or by name. A missing name gets 0."""
+        """Returns the summed learning rate of each parameter tensor, from one value or by name.
+
+        A missing name gets 0.
+        """
         specs = self.layout.get_specs("parameter")
         if isinstance(learning_rate_sums, Mapping):
             return np.array([learning_rate_sums.get(spec.name, 0) for spec in specs], np.float32)
         return np.array([learning_rate_sums] * len(specs), np.float32)
 
     def record_work(self, current: Round, step_count: int, learning_rate_sums: float | Mapping[str, float]) -> None:
-        """Takes the argument of `order_rate_sums`."""
+        """Records the round's steps and summed learning rates, as in `order_rate_sums`, in the consensus state."""
         self.consensus.record_work(self.order_rate_sums(learning_rate_sums), min(step_count / current.local_steps, 1))
 
     def scale_correction(self, factor: float) -> None:

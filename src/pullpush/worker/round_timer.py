@@ -6,7 +6,9 @@ import time
 from collections import deque
 
 MAX_STAGGER_FRACTION = 0.12
-"""Of a round. The mean worker loses half as much of its steps: see journal/staggered-stops.md."""
+"""The largest fraction of a round over which the workers' stops are spread. The mean worker loses half of this fraction
+of its steps: see journal/staggered-stops.md.
+"""
 _SAMPLE_COUNT = 3
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 _MAX_PROJECTED_SECONDS = 1e7  # The limit of a ContributionHeader.
@@ -30,10 +32,10 @@ class RoundTimer:
         self._upload_position = 0.0
         self._window_seconds = 0.0
         self._spread_seconds = 0.0
-        """The part of the window over which the stops of the newest round with a deadline were spread."""
+        """The part of the upload window over which the stops were spread, in the newest round with a deadline."""
 
     def start_round(self, announced_at: float | None, upload_position: float) -> None:
-        """Notes that the local steps begin. `announced_at` is None if the worker did not train in the round before."""
+        """Records that the local steps begin. `announced_at` is None if the worker missed the previous round."""
         self._upload_position = upload_position
         self.started_at = time.monotonic()
         if announced_at is not None:
@@ -43,12 +45,15 @@ class RoundTimer:
         self._expected_upload_seconds = max(statistics.median_low(samples) - self._spread_seconds, min(samples))
 
     def add_upload(self, seconds: float, window_seconds: float) -> None:
-        """Takes the time from the last local step to the delivery, and the aggregators' time for all uploads."""
+        """Records the time from the last local step to the delivery, and the aggregators' upload window."""
         self._window_seconds = window_seconds
         self._upload_seconds.append(seconds)
 
     def is_upload_due(self, due_at: float) -> bool:
-        """Returns whether to upload, in turn and by `due_at`. Local steps get at least half of the time."""
+        """Returns whether to upload now, to deliver at this worker's turn by `due_at`.
+
+        Steps get at least half the time.
+        """
         round_seconds = due_at - self.started_at
         if 0 < round_seconds < math.inf:
             self._spread_seconds = min(self._window_seconds, self._max_stagger_fraction * round_seconds)

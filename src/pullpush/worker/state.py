@@ -1,4 +1,4 @@
-"""All that one round of a worker hands to the next. See journal/carried-state.md."""
+"""The state that a worker carries from one round to the next. See journal/carried-state.md."""
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -17,12 +17,12 @@ _OFFSET_NAMES = "consensus.deviation", "consensus.residual", "consensus.squared_
 
 
 def compute_array_hash(name: str, array: Array) -> str:
-    """Each array has its own hash, so that a worker can compute it as soon as the array is final."""
+    """Returns one array's hash. Arrays are hashed separately, so that each can be hashed as soon as it is final."""
     return compute_model_hash({name: array})
 
 
 def combine_array_hashes(hashes: Iterable[str]) -> str:
-    """Returns the hash of a state from those of its arrays, in any order."""
+    """Returns the hash of a state from the `hashes` of its arrays, in any order."""
     return compute_hash("".join(sorted(hashes)).encode())
 
 
@@ -30,28 +30,28 @@ class StateHolder(Protocol):
     """A part of a worker whose behavior in a round depends on earlier rounds. Both calls are made between rounds."""
 
     def export_state(self) -> dict[str, Array]:
-        """Returns all that a new instance needs to compute the next round bit for bit, perhaps as views."""
+        """Returns the arrays, possibly views, that a new instance needs to compute the next round bit for bit."""
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`. Raises ValueError if a name, dtype or shape does not fit."""
 
 
 class Resets(NamedTuple):
-    """A state follows from the previous round's only if both have the same `Resets`."""
+    """Counts a worker's resets. A state follows from the previous round's only if both have the same `Resets`."""
 
     first_round: int
     """The round in which the worker's process started."""
     consensus_count: int
-    """How often that process has discarded its correction and its offset."""
+    """The number of times that the process has discarded its correction and its offset."""
     optimizer_count: int
-    """How often it has returned the optimizer to its state at construction."""
+    """The number of times that the process has reset the optimizer to its state at construction."""
 
 
 @dataclass(frozen=True, eq=False)
 class CarriedState:
-    """With the committed model and the round's batch count, it determines a worker's upload and its next state.
+    """All that a worker carries from one round to the next, as `arrays` that are named `holder.name`.
 
-    `arrays` are named `holder.name`.
+    Together with the committed model and the round's batch count, it determines the upload and the next state.
     """
 
     arrays: Mapping[str, Array]
@@ -108,7 +108,7 @@ class CarriedState:
         return combine_array_hashes(compute_array_hash(name, array) for name, array in self.arrays.items())
 
     def load_into(self, holders: Mapping[str, StateHolder]) -> None:
-        """Raises ValueError, and may leave the holders unusable, if the state is not one of such holders."""
+        """Imports this state into `holders`. Raises ValueError, and may leave them unusable, if it does not fit."""
         parts: dict[str, dict[str, Array]] = {prefix: {} for prefix in holders}
         for full_name, array in self.arrays.items():
             prefix, _, name = full_name.partition(".")
@@ -122,5 +122,5 @@ class CarriedState:
                 raise ValueError(f"the carried state's part {prefix!r} does not fit this worker: {error!r}") from error
 
     def _get_contiguous_arrays(self) -> dict[str, Array]:
-        """safetensors writes an array's memory, whatever its strides."""
+        """Returns C-contiguous arrays, since safetensors writes an array's memory regardless of its strides."""
         return {name: np.asarray(array, order="C") for name, array in self.arrays.items()}

@@ -43,7 +43,7 @@ def import_fields(
 
 
 def _export_value(value: Any) -> Array:
-    """Every number is float64, since `min(value, 1)` can put an integer into a field that is a float elsewhere."""
+    """Returns `value` as an array. Numbers become float64, since `min(value, 1)` can put an int into a float field."""
     if _is_flag(value):
         return np.array(_FLAGS.index(value), np.int8)
     return np.array(value, None if isinstance(value, np.ndarray) else np.float64)

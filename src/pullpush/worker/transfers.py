@@ -9,11 +9,13 @@ from pullpush.storage.model_state import Slicing
 
 DOWNLOAD_IDLE_SECONDS = 30.0
 MAX_TRANSFER_COUNT = 2
-"""In each direction. Few flows keep queues short, and applying one slice overlaps downloading the next."""
+"""The most concurrent transfers in each direction. Few flows keep queues short, and applying one slice overlaps
+downloading the next.
+"""
 
 
 class TransferSlots:
-    """Admits transfers in order of arrival, and one per aggregator, so that a single connection to each is enough."""
+    """Admits transfers in order of arrival, at most one per aggregator, so that one connection to each suffices."""
 
     def __init__(self) -> None:
         self._slots = asyncio.Semaphore(MAX_TRANSFER_COUNT)

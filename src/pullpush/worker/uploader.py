@@ -26,13 +26,13 @@ class Uploader:
         self._connection = connection
         self._slots = TransferSlots()
         self.refusal: str | None = None
-        """Why the current contribution is refused. A final reason stays; another ends with the next acknowledgement."""
+        """Why the current contribution is refused. A final reason stays; the next acknowledgement clears any other."""
         self.error: Exception | None = None
         """An unexpected exception that ended an upload."""
         self.acknowledged_at: dict[int, float] = {}
         """The time of each slice's first acknowledgement."""
         self.window_seconds = 0.0
-        """The longest time over which an aggregator of the contribution asked its workers to spread their uploads."""
+        """The longest upload window that an aggregator has reported for the current contribution."""
 
     def begin_contribution(self) -> None:
         """Forgets the previous contribution, whose uploads must be cancelled."""
@@ -42,14 +42,14 @@ class Uploader:
         self.window_seconds = 0.0
 
     async def upload_slice(self, header: ContributionHeader, index: int, payload: Bytes) -> None:
-        """Keeps a slice on its aggregator, sending it again when that changes. Cancel it after the commit."""
+        """Uploads a slice, and again whenever its aggregator changes or drops it. Cancel it after the commit."""
         connection = self._connection
-        if connection.error:  # A duplicate's slice would keep the other process's contribution out of the round.
+        if connection.error:  # A duplicate worker's slice would keep the other process's contribution out.
             raise connection.error
         answered_target: tuple[str, str, int] | None = None
 
         def get_target() -> tuple[str, str, int] | None:
-            """Returns the aggregator, its incarnation and the generation. A change of either drops its slices."""
+            """Returns the aggregator, its incarnation and the generation. If any of them changes, the slice is lost."""
             if (placement := connection.get_placement()) is None or connection.announcement is None:
                 return None
             name = placement.get_upload_target(connection.site, index)
@@ -75,7 +75,7 @@ class Uploader:
             moved = connection.changed.wait_until(lambda: get_target() != target)  # noqa: B023 - awaited right away
             try:
                 await (race(moved, send_and_block(target)) if target else moved)
-            except Exception as error:  # Otherwise a round that needs this worker would wait forever.
+            except Exception as error:  # Reported, or a round that needs this worker would wait forever.
                 self.error = error
                 connection.changed.notify()
                 return
@@ -100,8 +100,8 @@ class Uploader:
                 self._connection.changed.notify()
                 if error.reason in _FINAL_REFUSALS:
                     return
-                # The leader discards the slices of a predecessor's incomplete contribution at once. Those of a complete
-                # one stay for the whole round, and each retry sends the slice again and spends this worker's budget.
+                # The leader discards the slices of a previous process's incomplete contribution at once. A complete
+                # contribution stays for the whole round, so the retries back off: each one spends this worker's budget.
                 if error.reason == "duplicate":
                     retry_seconds = duplicate_retry_seconds
                     duplicate_retry_seconds = min(2 * duplicate_retry_seconds, _MAX_DUPLICATE_RETRY_SECONDS)

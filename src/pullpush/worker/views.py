@@ -1,4 +1,4 @@
-"""Turns an assignment to one of a worker's arrays into a copy, so that the array stays the one that is uploaded."""
+"""Turns an assignment to one of a worker's arrays into a copy, so that the worker still uploads that array."""
 
 from collections.abc import Mapping
 from typing import Any, Self
@@ -9,7 +9,7 @@ from pullpush.protocol.layout import Array
 
 
 def _copy_into_view(view: Array, array: Array, name: str) -> None:
-    """Raises ValueError if the shapes differ, where NumPy would broadcast."""
+    """Copies `array` into `view`. Raises ValueError if the shapes differ, where NumPy would broadcast."""
     if array is not view:
         if np.shape(array) != view.shape:
             raise ValueError(f"the array assigned to {name!r} has shape {np.shape(array)}; expected {view.shape}")
@@ -56,7 +56,7 @@ class ViewDict(dict[str, Array]):
         self._assigned_mapping, self._assigned_entries = arrays, dict(arrays)
 
     def check_assignments(self) -> None:
-        """Raises ValueError if an entry was removed, or if a step went to an assigned array and not to its view."""
+        """Raises ValueError if an entry was removed, or if an assigned array was modified instead of its view."""
         self._check_names(self)
         modified = {
             name: array

@@ -1,6 +1,7 @@
-"""Follows each worker's drift correction in the sketches, which are linear, as ConsensusState does in the model.
+"""Tracks a sketch of each worker's drift correction. Sketches are linear, so ConsensusState's update applies.
 
-A forged correction replays exactly in every later round, and the round in which it was forged looks honest.
+Replays alone miss a forged correction: it replays exactly in every later round, and the round in which it was forged
+looks honest.
 """
 
 from __future__ import annotations
@@ -8,36 +9,41 @@ from __future__ import annotations
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import AuditInputs
-from pullpush.algorithm.audit.state import CORRECTION_SKETCH_SIZE, Audit, Histories
+from pullpush.algorithm.audit.state import CORRECTION_SKETCH_SIZE, AggregateEstimate, Audit, AuditState, Histories
 from pullpush.algorithm.consensus import MAX_RESIDUAL_GROWTH, MIN_RATE_FRACTION
 from pullpush.algorithm.kernels import Doubles, Floats, Indices, Matrix, compile_kernel
 from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
-_QUANTIZATION_ERRORS = {3: 0.55, 4: 0.7, 8: 0.04, 32: 0.0}
-"""By bits: the norm of a block's rounding error over its largest value, which is at most the block's norm. A correction
-is computed from the update before rounding, so no exact test exists. 3 bits are for aggregates with error feedback:
-their error is 0.2 of the norm, and twice that after a drop of the learning rate. The site sums add as much in
-quadrature: see journal/bugs/wrong-501-site-sum-rounding.md."""
+_QUANTIZATION_ERRORS = {4: 0.7, 8: 0.04, 32: 0.0}
+"""By `upload_bits`: the norm of a block's rounding error, relative to the block's largest value, which is at most the
+block's norm. A correction is computed from the update before rounding, which the leader never sees, so no exact test
+exists.
+"""
+_UNREPORTED_AGGREGATE_ERROR = 2.0
+"""The tolerance for an aggregate whose sketch was lost with every aggregator that held it, as a multiple of
+`AggregateEstimate.max_norms`. See journal/bugs/wrong-501-site-sum-rounding.md."""
 _RESIDUAL_ROUNDING = 2**-8
-"""The largest relative error of a bfloat16, in which a worker keeps its residual."""
+"""The largest relative error of a bfloat16, the type in which a worker keeps its residual."""
 _ROUNDING_ERROR = 1e-4
-"""Of float32 sums, relative to the correction. It is all the tolerance in a round whose spread is 0."""
+"""The error of float32 sums, relative to the correction. In a round whose spread is 0, no other tolerance applies."""
 _MAX_VALUE = 1e30  # keeps a hostile upload with a hostile rate finite in float32
 
 
 @dataclass(frozen=True)
 class ExpectedCorrections:
-    """Row i of each array belongs to contribution i."""
+    """The drift corrections that a round's uploads imply. Row i of each array belongs to contribution i."""
 
     sketches: Floats
     scales: Floats
-    """[contribution, tensor]: converts an error of the sketch to units of its tolerance."""
+    """[contribution, tensor]: the factor that converts an error of `sketches` to units of the tolerance."""
     gain_ratios: Doubles
-    """By how much the reported learning rates enlarge the drift gain, relative to the median contribution's."""
+    """The factor by which the reported learning rates enlarge the drift gain, relative to the median contribution's."""
+    aggregate_estimate: AggregateEstimate
 
 
 @compile_kernel()
@@ -54,7 +60,7 @@ def _fold_rows(rows: Matrix, folded: Matrix) -> None:
 def _advance_corrections(
     corrections: Matrix, workers: Indices, sketches: Matrix, aggregate: Matrix, gains: Matrix, decays: Floats
 ) -> None:
-    """`corrections` and `sketches` have a row for each tensor of each worker, or of each contribution."""
+    """Advances `corrections`, which has a row per worker and tensor. `sketches` has one per contribution and tensor."""
     limit = np.float32(_MAX_VALUE)
     for i, worker in enumerate(workers):
         for tensor, mean in enumerate(aggregate):
@@ -86,12 +92,12 @@ def _update_error_bounds(
     decays: Doubles,
     rates: Doubles,
     gains: Doubles,
-    aggregate_norms: Doubles,
 ) -> Doubles:
-    """Returns by [contribution, tensor] how far quantization can have moved a correction from the expected one.
+    """Returns by [contribution, tensor] how far the uploads' rounding can have moved a correction.
 
-    This round's upload contains the previous round's residual, which cancels in the correction as far as the gain
-    is the same. What remains can repeat from round to round. A residual that was dropped in an absence cannot.
+    This round's upload contains the previous round's residual, which cancels in the correction to the extent that the
+    gain is unchanged. The remaining error can repeat from round to round, so it is summed. The error of a residual that
+    was dropped in an absence cannot repeat, so its square is summed.
     """
     workers = inputs.sealed.workers
     is_consecutive = (histories.last_rounds[workers] == inputs.round_number - 1)[:, None]
@@ -102,8 +108,7 @@ def _update_error_bounds(
     histories.last_norms[workers] = np.minimum(np.sqrt(inputs.sealed.squared_norms), _MAX_VALUE)
 
     sums = np.minimum(decays * histories.correction_error_sums[workers] + errors * is_consecutive, _MAX_VALUE)
-    variances = np.square(_QUANTIZATION_ERRORS[settings.download_bits] * gains * aggregate_norms)
-    variances += np.square(decays) * histories.correction_variances[workers] + np.square(errors) * ~is_consecutive
+    variances = np.square(decays) * histories.correction_variances[workers] + np.square(errors) * ~is_consecutive
     residual_norms = _QUANTIZATION_ERRORS[settings.upload_bits] * histories.last_norms[workers]
     variances += np.square(_RESIDUAL_ROUNDING * gains * residual_norms)
     histories.correction_error_sums[workers] = sums
@@ -120,7 +125,10 @@ def update_corrections(
     correction_factor: float,
     base_tolerance: float,
 ) -> ExpectedCorrections:
-    """Advances the corrections in `histories`. `weights` are the aggregate's, by [contribution, tensor]."""
+    """Advances the corrections in `histories`. `weights` are the aggregate's, by [contribution, tensor].
+
+    The aggregate is not rounded yet, so the result is exact only after `apply_aggregate_sketch`.
+    """
     sealed = inputs.sealed
     workers = sealed.workers
     peak_decays = settings.drift_decay * ~inputs.is_reset[:, None]
@@ -138,12 +146,7 @@ def update_corrections(
     factors = gains.astype(np.float32), decays.astype(np.float32).ravel()
     _advance_corrections(stored_rows, workers.astype(np.int64), rows, aggregate, *factors)
 
-    # A sketch can underestimate a norm by half, and site sums can cancel. The uploads' exact norms give a floor.
-    squared_floors = 2 * (np.square(weights, dtype=np.float64) * sealed.squared_norms).sum(axis=0)
-    norms = np.sqrt(np.maximum(np.square(aggregate, dtype=np.float64).sum(axis=1), squared_floors))
-    bounds = _update_error_bounds(
-        histories, inputs, settings, decays=decays, rates=rates, gains=gains, aggregate_norms=norms
-    )
+    bounds = _update_error_bounds(histories, inputs, settings, decays=decays, rates=rates, gains=gains)
     histories.correction_uncertainties[workers] *= decays[:, 0]
 
     # A correction moves an update by its value times the rate summed over H steps.
@@ -155,11 +158,41 @@ def update_corrections(
     scales = np.minimum(divisors / (tolerances[:, None] + 1e-100), _MAX_VALUE).astype(np.float32)
     declines = _divide(peak_rates, divisors, 1.0)
     gain_ratios = np.maximum((declines / np.median(declines, axis=0)).max(axis=1), 1)
-    return ExpectedCorrections(expected, scales, gain_ratios)
+    max_norms = np.minimum((weights * np.sqrt(sealed.squared_norms)).sum(axis=0), _MAX_VALUE)
+    return ExpectedCorrections(expected, scales, gain_ratios, AggregateEstimate(aggregate, max_norms))
+
+
+def apply_aggregate_sketch(state: AuditState, tensor_sketches: Floats) -> AuditState:
+    """Returns `state` with the rounding error of its round's aggregate in the corrections. Call before the next round.
+
+    `tensor_sketches` are those of the aggregate that workers decode. A tensor with NaN widens the tolerances instead.
+    """
+    if (evidence := state.newest_evidence) is None or (estimate := evidence.aggregate_estimate) is None:
+        return state
+    errors = fold_sketches(tensor_sketches) - estimate.sketches
+    is_unreported = ~np.isfinite(errors).all(axis=1)
+    errors[is_unreported] = 0
+    workers, histories = evidence.workers, state.histories
+    gains = histories.last_gains[workers]
+    changes = np.clip(gains[:, :, None] * errors, -_MAX_VALUE, _MAX_VALUE).astype(np.float32)
+    bounds = gains * (_UNREPORTED_AGGREGATE_ERROR * estimate.max_norms * is_unreported)
+
+    corrections, variances = histories.corrections.copy(), histories.correction_variances.copy()
+    corrections[workers] += changes
+    variances[workers] = np.minimum(variances[workers] + np.square(bounds), _MAX_VALUE)
+    widenings = 1 + np.sqrt(np.square(evidence.correction_scales * bounds).sum(axis=1, keepdims=True))
+    evidence = replace(
+        evidence,
+        corrections=evidence.corrections + changes,
+        correction_scales=(evidence.correction_scales / widenings).astype(np.float32),
+        aggregate_estimate=None,
+    )
+    histories = replace(histories, corrections=corrections, correction_variances=variances)
+    return replace(state, histories=histories, newest_evidence=evidence)
 
 
 def measure_correction_error(audit: Audit, tensor_sketches: Floats) -> float:
-    """Returns the error of the replay's final correction, in units of its tolerance. A non-finite one gives NaN or inf.
+    """Returns the error of the replay's final correction, in units of its tolerance. The result can be NaN or inf.
 
     `tensor_sketches` are those that `Projection.measure` returns for `ConsensusState.compute_implied_correction`.
     """

@@ -1,4 +1,4 @@
-"""Rounds that `weigh_round` does not see: calibrations, and those of which the stored state knows nothing."""
+"""Handles the rounds that `weigh_round` does not see: calibration rounds, and rounds missing from the stored state."""
 
 from msgspec.structs import replace
 
@@ -8,7 +8,7 @@ from pullpush.algorithm.kernels import Indices
 
 
 def skip_round(state: AuditState, round_number: int, workers: Indices, is_reset: Mask, worker_count: int) -> AuditState:
-    """Returns the state after a calibration round with these sealed `workers`. No audit includes or spans it."""
+    """Returns the state after a calibration round with the sealed `workers`. No audit includes or spans that round."""
     if round_number > state.round_number + 1:  # The next `weigh_round` must still see the earlier gap.
         return state
     histories, standings = copy_table(state.histories, worker_count), copy_table(state.standings, worker_count)
@@ -19,6 +19,6 @@ def skip_round(state: AuditState, round_number: int, workers: Indices, is_reset:
 
 
 def open_gap(state: AuditState, head_round: int) -> AuditState:
-    """Returns a state that names no past round, and that treats the rounds up to `head_round` as unseen."""
+    """Returns a state without evidence, pins or audits, which treats the rounds up to `head_round` as unseen."""
     state = replace(state, newest_evidence=None, revealable_evidence=None, pins={}, running_audits={})
     return replace(state, round_number=min(state.round_number, head_round - 1))

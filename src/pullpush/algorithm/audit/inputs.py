@@ -1,4 +1,4 @@
-"""What the leader knows about a round, beyond the inputs of every rule."""
+"""The audited rule's inputs for one round, beyond the inputs of every rule."""
 
 import hashlib
 from dataclasses import dataclass
@@ -22,9 +22,11 @@ class AuditInputs:
     rate_sums: Doubles
     """[contribution, tensor]: the learning rate summed over the steps taken, from the header. Finite, not negative."""
     is_reset: Mask
-    """Per contribution, from the header: whether it started from the initial state, as a worker's first one must."""
+    """Per contribution, from the header: whether it started from the initial state, as a worker's first contribution
+    must.
+    """
     shard_sizes: Doubles
-    """Per worker of the fleet, as are the next two."""
+    """Per worker of the fleet, like `is_in_use` and `has_auditor`."""
     is_in_use: Mask
     """False for an index that the operator has drained."""
     has_auditor: Mask

@@ -1,4 +1,4 @@
-"""Chooses the rounds to replay. A round is pinned or picked only once the next one has committed."""
+"""Chooses the rounds to replay. A round is pinned or picked only once the next round has committed."""
 
 import numpy as np
 from msgspec.structs import replace
@@ -8,17 +8,18 @@ from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.state import Audit, AuditState, Evidence, Status, has_recent_failure
 
 RETAINED_STATE_COUNT = 5
-"""A worker keeps the starting states of its last contributions, this many with the one in progress. That covers every
-round that can be pinned or picked before the worker hears of it."""
+"""The number of its last contributions, including the one in progress, whose starting states a worker keeps. This
+covers every round that can be pinned or picked before the worker is notified.
+"""
 PRIORITY_DECAY = 0.85
-"""Per round, of a pin."""
+"""The factor on a pin's priority in each round."""
 MIN_PRIORITY = 0.01
-"""Divided by the number of contributions. Below it, a pin is released."""
+"""A pin is released when its priority falls below this value divided by the number of contributions."""
 
 
 def _create_audit(evidence: Evidence, index: int, policy: AuditPolicy, *, is_suspect: bool) -> Audit:
     previous_round = int(evidence.previous_rounds[index])
-    # A worker that misses the round after a picked one hears of the pick before it commits to its next state.
+    # A worker that misses the round after a picked round learns of the pick before it commits to its next state.
     is_after_absence = previous_round < evidence.round_number - 1
     has_previous = previous_round > 0 and (is_after_absence or (is_suspect and policy.replays_previous_round))
     return Audit(
@@ -46,7 +47,7 @@ def _find_auditable(state: AuditState, evidence: Evidence) -> Mask:
 
 
 def update_pins(state: AuditState, policy: AuditPolicy) -> AuditState:
-    """Ages the pins, and pins each suspect's revealable round unless an earlier one is more suspicious."""
+    """Decays the pins' priorities, and pins each suspect's revealable round unless its current pin ranks higher."""
     if (evidence := state.revealable_evidence) is None:
         return state
     is_active = state.standings.statuses == Status.ACTIVE
@@ -68,7 +69,7 @@ def _select_audit(state: AuditState, is_readable: Mask, policy: AuditPolicy, sec
     busy_workers = {audit.worker for audit in running_audits if audit.is_suspect}
     pins = [pin for worker, pin in state.pins.items() if is_readable[worker] and worker not in busy_workers]
     statuses = state.standings.statuses
-    # A worker that is not active has no weight until its verdict, so it goes first.
+    # A worker that is not active has no weight until its verdict, so its pin has priority.
     top_pin = max(pins, key=lambda pin: (statuses[pin.worker], pin.priority, -pin.worker), default=None)
     if (evidence := state.revealable_evidence) is None or (top_pin and statuses[top_pin.worker] != Status.ACTIVE):
         return top_pin

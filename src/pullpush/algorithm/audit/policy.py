@@ -1,38 +1,40 @@
-"""The parameters of the audited rule. journal/audit-rule.md has what each gains by itself."""
+"""The parameters of the audited rule. journal/audit-rule.md has the measured effect of each."""
 
 from msgspec import Struct
 
 
 class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The simulator varies these. They are not settings of a run."""
+    """Constants that only the simulator varies. They are not settings of a run."""
 
     # Weights
     hold_score: float = 2.0
     """Above this score, a contribution keeps `(hold_score / score) ** 2` of its weight in that round."""
     warmup_round_count: int = 30
-    """Until this round, `hold_score` is multiplied by this over the round's number, and suspects get
-    `alert_suspect_share`. No honest bias has been verified yet, and a warm start learns a new class in these rounds."""
+    """Until this round, `hold_score` is multiplied by `warmup_round_count / round_number`, and suspects get
+    `alert_suspect_share`. No honest bias has been verified yet, and a warm start learns a new class in these rounds.
+    """
     max_reset_rate: float = 0.03
     """Above this moving average of resets per round, a worker keeps `(max_reset_rate / rate) ** 2` of its weight."""
     filters_tensors: bool = True
     tensor_exemption_round_count: int = 100
-    """How long the tensor filter spares a worker that has passed the audit of a filtered round."""
+    """The rounds for which the tensor filter exempts a worker that has passed the audit of a filtered round."""
 
     # Picks
     suspect_score: float = 1.3
     """Above this score, a round is pinned."""
     suspect_resemblance: float = 3.0
-    """So is a round with a higher resemblance to the workers that have failed an audit."""
+    """A round is also pinned if its resemblance to the workers that have failed an audit exceeds this value."""
     suspect_share: float = 0.25
     """The probability that a pick goes to the top suspect, if there is one."""
     alert_suspect_share: float = 0.8
     """Replaces `suspect_share` for `alert_round_count` rounds after a failed audit."""
     alert_round_count: int = 20
     size_share: float = 0.5
-    """The part of the random picks that follows the shard sizes. The rest follows the capped weights."""
+    """The fraction of the random picks that follows the shard sizes. The rest follows the capped weights."""
     max_pick_factor: float = 8.0
-    """A worker's share of the random picks is multiplied by its score, up to this. A pinned round is predictable, so
-    only a random pick finds the round in which a state was forged."""
+    """A worker's share of the random picks is multiplied by its score, up to this factor. A pinned round is
+    predictable, so only a random pick finds the round in which a state was forged.
+    """
     always_audited_weight: float = 0.1
     """A worker with a larger share of the weight gets every random pick until its round is under audit."""
     replays_previous_round: bool = True
@@ -42,25 +44,33 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
     # Verdicts
     correction_tolerance: float = 0.05
-    """Of the drift correction's effect on one update, in spreads, beyond what quantization explains."""
+    """The allowed error of the drift correction's effect on one update, in spreads, beyond the quantization error."""
     distrusts_resets: bool = True
     """Whether an audit raises no allowance soon after a reset, or after a missing state or a wrong correction."""
     probes_states: bool = True
-    """Whether an audit raises an allowance only as far as a round from a cleared state has the same bias."""
+    """Whether an audit raises an allowance only to the extent that a round from a cleared state has the same bias."""
     min_explained_fraction: float = 0.06
-    """If a round from a cleared state has less of a suspect's bias, that worker must reset. A forged state can last for
-    ever and replays exactly, so no exact test exists. An honest worker keeps its weight meanwhile."""
+    """If a round from a cleared state has a smaller fraction of a suspect's bias, the suspect must reset. A forged
+    state can last for ever and replays exactly, so no exact test exists. An honest worker keeps its weight meanwhile.
+    """
     recovery_decay: float = 0.3
     """Multiplies every drift correction in each of the `recovery_round_count` rounds after a failed audit. The
-    corrections have absorbed the attack, and would go on to apply five times as much of it."""
+    corrections have absorbed the attack, and would otherwise apply five times its size in later rounds.
+    """
     recovery_round_count: int = 2
     clears_velocity: bool = True
     """Whether the round after a failed audit has no outer momentum. Most of an aggregate's effect is still in the
-    velocity when its verdict arrives, so this takes back the recent rounds of all attackers, convicted or not."""
+    velocity when its verdict arrives, so clearing the velocity undoes most of the recent rounds of all attackers,
+    convicted or not.
+    """
     quarantines_similar_workers: bool = True
-    """Whether the f workers that most resemble the failed ones have no weight in an alert, until they pass an audit."""
+    """Whether the f workers that most resemble the failed workers have no weight during an alert, until they pass an
+    audit.
+    """
     replaces_at_first_missing_state: bool = False
-    """Takes a late backdoor with withheld states from 16 points to 6 at 64 workers: see journal/taking-back.md. It is
-    off because each honest worker that loses a picked state would use up a spare. It suits a fleet with many spares."""
+    """Whether a spare takes over at a worker's first missing state. This lowers the cost of a late backdoor with
+    withheld states from 16 points to 6 at 64 workers: see journal/taking-back.md. Off by default, because each honest
+    worker that loses a picked state would use up a spare.
+    """
     replaces_irregular_workers: bool = True
     """Whether spares take over from workers that keep missing rounds, resetting or taking few steps."""

@@ -12,18 +12,22 @@ from pullpush.algorithm.linear_algebra import compute_distances, multiply_arrays
 
 
 class Probe(Struct, frozen=True, kw_only=True):
-    """One contribution, along the direction in which its update differs from its sender's usual one."""
+    """A contribution's component along the direction in which its update differs from its sender's usual update."""
 
     direction: Floats
-    """Scaled so that the projection of that difference is 1."""
+    """The direction of that difference, scaled so that the difference's projection is 1."""
     projection: float
-    """Of the sketch under the widest clip."""
+    """The projection on `direction` of the contribution's sketch under the widest clip."""
     norm: float
-    """Of the same sketch."""
+    """The norm of the contribution's sketch under the widest clip."""
 
 
 def create_probes(sketches: Doubles, changes: Doubles, clip_ratios: Doubles) -> list[Probe]:
-    """Takes clipped sketches, their differences from the expected ones, and the factors by which a pass may unclip."""
+    """Returns a probe for each of the clipped `sketches`.
+
+    `changes` are their differences from the expected sketches. `clip_ratios` are the factors by which a passed audit
+    may widen the clip.
+    """
     norms = clip_ratios * compute_distances(sketches)
     units = compute_distances(changes) + 1e-30
     directions = (changes / units[:, None] / (clip_ratios * units)[:, None]).astype(np.float32)
@@ -35,7 +39,7 @@ def create_probes(sketches: Doubles, changes: Doubles, clip_ratios: Doubles) -> 
 
 
 def measure_explained_fraction(probe: Probe, cleared_sketch: Floats | None) -> float:
-    """Returns the part of a bias, which is a square, that the update from a cleared state has too: from 0 to 1."""
+    """Returns the fraction of the bias, a squared length, that the update from a cleared state also has."""
     if cleared_sketch is None or not np.isfinite(cleared_sketch).all():
         return 0.0
     sketch = cleared_sketch.astype(np.float64)

@@ -13,9 +13,13 @@ from pullpush.algorithm.threads import run_in_parts
 
 FAST_RATE = 0.15
 SLOW_RATE = 0.05
-"""Of each worker's two moving averages of deviations. Its allowances also follow its biases at SLOW_RATE."""
+"""FAST_RATE and SLOW_RATE are the rates of each worker's two moving averages of deviations. A worker's allowances also
+follow its biases at SLOW_RATE.
+"""
 MAX_ALLOWANCE_RATIO = 1.5
-"""Without an audit, an allowance follows a bias only up to this multiple of itself: it grows by 2.5% a round."""
+"""Without an audit, an allowance follows a bias only up to this multiple of the allowance, and so grows by at most 2.5%
+a round.
+"""
 MAX_CLIP_RATIO = 4.0
 """The largest factor by which passed audits can widen a worker's clip."""
 MAX_REFERENCE_COUNT = 256
@@ -26,28 +30,28 @@ _DEVIATIONS_PER_MEDIAN_DEVIATION = 1.48  # in a normal distribution
 
 @dataclass(frozen=True)
 class Scores:
-    """Row i of each array belongs to contribution i."""
+    """The scores of one round. Row i of each array belongs to contribution i."""
 
     values: Doubles
     """The largest ratio of a bias to its allowance."""
     biases: Doubles
     clip_factors: Doubles
-    """Under each worker's own limit, which its passed audits may have widened."""
+    """The clip factors under each worker's own limit, which its passed audits may have widened."""
     resemblances: Doubles
-    """The projection of its change on `AuditState.signature`, in robust standard deviations of all projections."""
+    """The projection of each change on `AuditState.signature`, in robust standard deviations of all projections."""
     changes: Floats
     """Each sketch's difference from what is usual for its worker, in multiples of `unit`."""
     unit: float
 
 
 def _select_references(contribution_count: int, round_number: int, secret: bytes) -> Indices:
-    """Returns the ascending indices of the contributions that all are compared with."""
+    """Returns the ascending indices of the contributions with which every contribution is compared."""
     keys = draw_uniform(secret, f"references {round_number}", contribution_count)
     return np.sort(np.argsort(keys, kind="stable")[:MAX_REFERENCE_COUNT])
 
 
 def _compute_deviations(sketches: Doubles, step_fractions: Doubles, references: Indices) -> tuple[Floats, float]:
-    """Returns each clipped sketch minus its share of the median one, and their unit: the median of their norms."""
+    """Returns each clipped sketch minus its share of the median sketch, and their unit, which is their median norm."""
     scale = max(sketches.max(), -sketches.min())
     deviations = (sketches / (scale or 1.0)).astype(np.float32)
     center = compute_trimmed_mean(deviations[references], len(references))
@@ -60,7 +64,10 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, references: 
 
 
 def _compute_group_biases(rows: Floats, references: Indices, group_size: int) -> tuple[Doubles, Doubles]:
-    """Returns each row's mean inner product with itself and the `group_size - 1` most similar rows, and with itself."""
+    """Returns each row's group bias and squared norm.
+
+    The group bias is the row's mean inner product with itself and the `group_size - 1` most similar rows.
+    """
     squared_norms = compute_inner_products(rows, rows)
     neighbor_count = min(round((group_size - 1) * len(references) / len(rows)), len(references) - 1)
     if not neighbor_count:
@@ -78,7 +85,7 @@ def _compute_group_biases(rows: Floats, references: Indices, group_size: int) ->
 def compute_biases(changes: Floats, recent_changes: Floats, references: Indices, group_size: int) -> Doubles:
     """Returns three statistics per contribution, each relative to the median contribution's.
 
-    They are the bias of its group in this round, the same over the recent rounds, and its own recent bias.
+    The statistics are its group's bias in this round, its group's bias over the recent rounds, and its own recent bias.
     """
     round_biases, _ = _compute_group_biases(changes, references, group_size)
     biases = np.column_stack([round_biases, *_compute_group_biases(recent_changes, references, group_size)])
@@ -97,7 +104,7 @@ def _compute_resemblances(rows: Floats, signature: Floats) -> Doubles:
 def update_scores(
     state: AuditState, inputs: AuditInputs, clip_factors: Doubles, group_size: int, secret: bytes
 ) -> Scores:
-    """Takes the factors of the fleet's clip. Advances the moving averages and the allowances in `state`."""
+    """Returns the scores, and advances the averages and allowances in `state`. `clip_factors` are the fleet's."""
     sketches = inputs.sealed.sketches * clip_factors[:, None]
     workers, histories, allowances = inputs.sealed.workers, state.histories, state.standings.allowances
     references = _select_references(len(workers), inputs.round_number, secret)
@@ -112,7 +119,7 @@ def update_scores(
 
     # Nothing is verified without an auditor, so a worker must not be able to make a change its usual behavior.
     rates = SLOW_RATE * inputs.has_auditor[workers]
-    # The baseline does not follow a change that is far above the allowance, or it would hide that change.
+    # The baseline does not follow a change that is far above the allowance, since that would hide the change.
     baselines += (rates * np.minimum(MAX_ALLOWANCE_RATIO / scores, 1)).astype(np.float32)[:, None] * changes
     max_biases = np.column_stack([MAX_ALLOWANCE_RATIO * limits[:, :-1], limits[:, -1]])  # Only audits widen a clip.
     allowances[workers] += rates[:, None] * (np.clip(biases, 1, max_biases) - limits)

@@ -1,4 +1,4 @@
-"""Decides which indices spares take over. No replay objects to silence, to resets or to few steps, so these count."""
+"""Decides which indices spares take over. Replays do not detect absences, resets or few steps, so these are counted."""
 
 from enum import StrEnum
 
@@ -13,18 +13,22 @@ from pullpush.algorithm.kernels import Doubles
 
 AVERAGING_RATE = 0.02
 MAX_ABSENCE_RATE = 0.3
-"""Above the median worker's. A worker reaches it after 18 missed rounds in a row, which outlasts a restart."""
+"""Limit of a worker's absence rate minus the median worker's. A worker reaches it after 18 missed rounds in a row,
+which outlasts a restart.
+"""
 SPARE_START_ROUND_COUNT = 100
-"""A spare does not count as absent for this long, or a slow start would use up one spare after another."""
+"""A spare does not count as absent for this many rounds, or a slow start would use up one spare after another."""
 MAX_RESET_RATE = 0.05
-"""A worker reaches it after 3 resets in a row, or with one in every 25 rounds."""
+"""Limit of a worker's reset rate. A worker reaches it after 3 resets in a row, or with a reset in every 25 rounds."""
 MAX_SHORT_ROUND_RATE = 0.3
 SHORT_ROUND_FRACTION = 0.25
-"""Of the median worker's steps. An honest straggler takes a third of them, and the default minimum is a tenth."""
+"""A round is short below this fraction of the median worker's steps. An honest straggler takes a third of those steps,
+and the default minimum is a tenth.
+"""
 
 
 class ReplacementReason(StrEnum):
-    """In the order in which spares are handed out."""
+    """Why a spare should take over an index. Spares are assigned in the order of these members."""
 
     CONVICTED = "convicted"
     MISSING_STATES = "missing_states"
@@ -35,7 +39,7 @@ class ReplacementReason(StrEnum):
 
 
 def update_irregularities(histories: Histories, standings: Standings, inputs: AuditInputs) -> None:
-    """Advances the rates of absence, resets and short rounds in `histories`, before it has this round's last_rounds."""
+    """Advances the rates of absence, resets and short rounds in `histories`. Call before updating `last_rounds`."""
     sealed = inputs.sealed
     events = np.zeros((3, sealed.worker_count))
     is_starting = (histories.last_rounds == 0) & (standings.voided_rounds > 0)
@@ -48,7 +52,8 @@ def update_irregularities(histories: Histories, standings: Standings, inputs: Au
     all_rates = histories.absence_rates, histories.reset_rates, histories.short_round_rates
     for rates, values in zip(all_rates, events, strict=True):
         rates += AVERAGING_RATE * (values - rates)
-    # An ordered reset causes a bias as any other does, but such resets never add up to a loss of weight or a spare.
+    # An ordered reset causes a bias like any other reset, but ordered resets never add up to a loss of weight or a
+    # replacement.
     ordered_workers = sealed.workers[is_ordered]
     histories.reset_rates[ordered_workers] = np.maximum(histories.reset_rates[ordered_workers], AVERAGING_RATE)
 

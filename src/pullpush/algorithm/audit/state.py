@@ -1,4 +1,4 @@
-"""All that the audited rule keeps between calls. No function writes to a state that it was given."""
+"""The state that the audited rule keeps between calls. No function modifies a state that it was given."""
 
 from enum import IntEnum
 from typing import Any, TypeVar
@@ -16,91 +16,104 @@ from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 
 BIAS_COUNT = 4
-"""Those of `scores.compute_biases`, and the squared ratio of the update's norm to the clip's limit."""
+"""The three biases of `scores.compute_biases`, and the squared ratio of the update's norm to the clip's limit."""
 CORRECTION_SKETCH_SIZE = 8
-"""Values per tensor. A forged correction must hide from all tensors' values, whose projection is secret."""
+"""The values per tensor in a correction's sketch. The projection is secret, and a forged correction must pass in all
+tensors.
+"""
 
 
 class Status(IntEnum):
-    """Only an ACTIVE worker has weight."""
+    """A worker's audit status. Only an ACTIVE worker has weight."""
 
     ACTIVE = 0
     SUSPENDED = 1
-    """Until it passes the audit of a later round."""
+    """Lasts until the worker passes the audit of a later round."""
     MISMATCHED = 2
-    """Until a second replay confirms or refutes the mismatch."""
+    """Lasts until a second replay confirms or refutes the mismatch."""
     RETIRED = 3
-    """It has twice failed to provide its state. Only a spare restores the index."""
+    """The worker has twice failed to provide its state. Only a spare or a pardon restores the index."""
     CONVICTED = 4
 
 
 class Histories(Struct, frozen=True, kw_only=True):
-    """What each worker's uploads imply. Every array has a row per worker, which is zero for a new one."""
+    """Statistics of each worker's uploads. Every array has a row per worker, which is zero for a new worker."""
 
     averages: Floats
-    """The fast moving average of its deviations from the median update."""
+    """The fast moving average of the worker's deviations from the median update."""
     baselines: Floats
-    """The slow one."""
+    """The slow moving average of the same deviations."""
     tensor_sums: Floats
     tensor_cosines: Floats
     corrections: Floats
-    """[worker, tensor, CORRECTION_SKETCH_SIZE]: the sketch of its drift correction."""
+    """[worker, tensor, CORRECTION_SKETCH_SIZE]: the sketch of the worker's drift correction."""
     correction_error_sums: Floats
-    """[worker, tensor]: the error of that sketch which quantization can explain, in the part that can repeat."""
+    """[worker, tensor]: the sum of the quantization errors of `corrections` that can repeat from round to round."""
     correction_variances: Floats
-    """The square of the other part."""
+    """[worker, tensor]: the sum of the squares of the quantization errors that cannot repeat."""
     peak_rates: Floats
     """[worker, tensor]: as in ConsensusState."""
     last_rates: Doubles
-    """This and the next two are by [worker, tensor], of its last contribution."""
+    """`last_rates`, `last_gains` and `last_norms` are by [worker, tensor], from the worker's last contribution."""
     last_gains: Doubles
     last_norms: Floats
     correction_uncertainties: Doubles
     """Widens the tolerance of a correction that contains rounds which this state has not seen."""
     last_biases: Doubles
-    """[worker, BIAS_COUNT]: those of its last contribution."""
+    """[worker, BIAS_COUNT]: the biases of the worker's last contribution."""
     last_rounds: Indices
-    """The round of its last contribution, or 0."""
+    """The round of the worker's last contribution, or 0."""
     absence_rates: Doubles
-    """This and the next two are moving averages of events per round."""
+    """`absence_rates`, `reset_rates` and `short_round_rates` are moving averages of events per round."""
     reset_rates: Doubles
     short_round_rates: Doubles
 
 
 class Standings(Struct, frozen=True, kw_only=True):
-    """What audits change. Every array has a row per worker, which is zero for a new one."""
+    """The effects of audits on each worker. Every array has a row per worker, which is zero for a new worker."""
 
     statuses: Indices
     """Values of Status."""
     allowances: Doubles
-    """[worker, BIAS_COUNT]: by how much its usual or verified biases exceed the median worker's, which are 1."""
+    """[worker, BIAS_COUNT]: the excess of the worker's usual or verified biases over the median worker's 1."""
     cleared_resemblances: Doubles
-    """The resemblance to a failed worker at which it has passed an audit."""
+    """The resemblance to the failed workers at which the worker has passed an audit."""
     tensor_exemption_ends: Indices
-    """The last round in which the tensor filter spares it."""
+    """The last round in which the tensor filter exempts the worker."""
     has_valid_state: Mask
-    """If False, it must reset, and has no weight until a header says that it has."""
+    """If False, the worker must reset, and has no weight until a header reports the reset."""
     has_reset_order: Mask
-    """If True, it must reset too, but keeps its weight while the order reaches it."""
+    """If True, the worker must reset, but keeps its weight while the order is in transit."""
     reset_order_rounds: Indices
-    """The round after which it last got such an order, or 0."""
+    """The round after which the worker last got a reset order, or 0."""
     voided_rounds: Indices
-    """Rounds up to this one are not audited: they were another host's, or their states are known to be missing."""
+    """The worker's rounds up to this number are not audited: they were another host's, or their states are known to be
+    missing.
+    """
     verified_rounds: Indices
-    """The newest round whose audit it passed."""
+    """The newest round whose audit the worker passed."""
     missing_state_counts: Indices
     correction_failure_counts: Indices
     unaudited_round_counts: Indices
-    """The consecutive rounds in which no auditor could read its shard."""
+    """The number of consecutive rounds in which no auditor could read the worker's shard."""
+
+
+class AggregateEstimate(Struct, frozen=True):
+    """A round's aggregate before rounding, as the leader computes it from the uploads."""
+
+    sketches: Floats
+    """[tensor, CORRECTION_SKETCH_SIZE]"""
+    max_norms: Doubles
+    """By tensor: the weighted sum of the uploads' norms, which bounds the norms of the aggregate and the site sums."""
 
 
 class Evidence(Struct, frozen=True, kw_only=True):
-    """What a verdict on one round would need. Row i of each array belongs to contribution i."""
+    """The data for later verdicts on one round. Row i of each array belongs to contribution i."""
 
     round_number: int
     workers: Indices
     previous_rounds: Indices
-    """The contribution that produced this one's starting state, or 0 after a reset."""
+    """The round of the contribution that produced this contribution's starting state, or 0 after a reset."""
     nominal_weights: Doubles
     pick_shares: Doubles
     priorities: Doubles
@@ -111,9 +124,13 @@ class Evidence(Struct, frozen=True, kw_only=True):
     corrections: Floats
     """The expected sketch of the drift correction after this round."""
     correction_scales: Floats
-    """[contribution, tensor]: converts an error of that sketch to units of its tolerance."""
+    """[contribution, tensor]: the factor that converts an error of `corrections` to units of the tolerance."""
     probes: dict[int, Probe]
-    """By worker: one for each contribution whose passed audit would gain its worker more than a suspect's margin."""
+    """By worker: a probe for each contribution whose passed audit would raise an allowance by more than
+    `suspect_score`, or exempt it from the tensor filter.
+    """
+    aggregate_estimate: AggregateEstimate | None = None
+    """The estimate that `corrections` contain in place of the rounded aggregate, until `apply_aggregate_sketch`."""
 
 
 class Audit(Struct, frozen=True, kw_only=True):
@@ -121,9 +138,9 @@ class Audit(Struct, frozen=True, kw_only=True):
 
     worker: int
     rounds: tuple[int, ...]
-    """The contributions to replay, in order. The last is the picked one."""
+    """The rounds to replay, in order. The last is the picked round."""
     is_suspect: bool
-    """Only a suspect's audit can raise its allowances."""
+    """Whether the worker is a suspect. Only a suspect's audit can raise its allowances."""
     priority: float
     biases: Doubles
     resemblance: float
@@ -140,31 +157,33 @@ class AuditState(Struct, frozen=True, kw_only=True):
 
     round_number: int = 0
     aggregate_count: int = 0
-    """The rounds that this state has seen."""
+    """The number of rounds that this state has weighed."""
     histories: Histories
     standings: Standings
     damping: Floats
     """The values of a FilterState without workers."""
     newest_evidence: Evidence | None = None
-    """Of `round_number`. Workers must not learn of a pick or a pin in it, as they have not committed to its result."""
+    """The evidence of `round_number`. Workers must not learn of a pick or a pin in that round, as they have not
+    committed to its resulting state.
+    """
     revealable_evidence: Evidence | None = None
-    """Of the round before."""
+    """The evidence of the round before `round_number`."""
     pins: dict[int, Audit] = {}
-    """By worker: its most suspicious round that awaits an auditor, or one that awaits its second replay."""
+    """By worker: its most suspicious round that awaits an auditor, or its round that awaits a second replay."""
     running_audits: dict[int, Audit] = {}
     """By audit id."""
     audit_count: int = 0
-    """The audits started so far, and the next id."""
+    """The number of audits started so far, which is the next audit id."""
     signature: Floats
     """A decaying sum of `averages - baselines` over the workers that have failed an audit, as of each failure."""
     failure_round: int | None = None
     """The value of `round_number` when an audit last failed."""
     convicted_workers: tuple[int, ...] = ()
-    """Ascending indices, also those that a spare has since taken over."""
+    """The ascending indices of convicted workers, including indices that a spare has since taken over."""
 
 
 def create_state(worker_count: int, tensor_count: int) -> AuditState:
-    """Returns the state before round 1. A leader that has lost the state can also continue from this one."""
+    """Returns the state before round 1. A leader that has lost the stored state can also continue from this state."""
 
     def create_rows(*shape: int, dtype: type = np.float64) -> Any:
         return np.zeros((worker_count, *shape), dtype)
@@ -226,7 +245,7 @@ def has_recent_failure(state: AuditState, round_count: int) -> bool:
 
 
 def void_audits(state: AuditState, worker: int) -> AuditState:
-    """Returns `state` without the pin and the audits of `worker`, none of whose past rounds can be picked again."""
+    """Returns `state` without the pin and the audits of `worker`, whose past rounds can no longer be picked."""
     standings = copy_table(state.standings)
     standings.voided_rounds[worker] = state.round_number
     pins = {index: audit for index, audit in state.pins.items() if index != worker}
@@ -244,7 +263,7 @@ def _decode_array(_: type, fields: Any) -> Any:
 
 
 def encode_state(state: AuditState) -> bytes:
-    """Returns MessagePack."""
+    """Returns `state` as MessagePack."""
     return msgspec.msgpack.encode(state, enc_hook=_encode_array)
 
 

@@ -16,15 +16,19 @@ from pullpush.algorithm.kernels import Floats
 MAX_FAILURE_COUNT = 2
 """At this many missing states, or wrong corrections, a worker loses its index to a spare."""
 RESET_ORDER_INTERVAL = 35
-"""In rounds. In rounds of a few steps, honest probes explain little too, and each reset would cause the next."""
+"""The fewest rounds between two reset orders to a worker. In rounds of a few steps, honest probes also explain little,
+and each reset would cause the next.
+"""
 SIGNATURE_DECAY = 0.9
-"""Per failed audit. In a sum, what the failed workers share outgrows the noise of each."""
+"""The decay of `AuditState.signature` per failed audit. In that sum, the failed workers' common direction outgrows
+their noise.
+"""
 DEGRADED_ROUND_COUNT = 50
 """A run is degraded once a shard has had no auditor for this many rounds."""
 
 
 class Outcome(StrEnum):
-    """What an auditor reports."""
+    """The outcome that an auditor reports."""
 
     MATCH = "match"
     """Every replayed round gave the hashes and the header that the worker had committed to."""
@@ -37,7 +41,7 @@ class Outcome(StrEnum):
 
 @dataclass(frozen=True)
 class ReplayResult:
-    """An auditor replays an audit's rounds in order, and stops at the first that does not match."""
+    """The result of replaying an audit's rounds in order, up to the first round that does not match."""
 
     outcome: Outcome
     mismatched_round: int | None = None
@@ -49,16 +53,16 @@ class ReplayResult:
 
 
 class Verdict(StrEnum):
-    """What `apply_result` decided."""
+    """The decision of `apply_result`."""
 
     PASSED = "passed"
     NONE = "none"
     """The audit was lost or void, or its two replays disagree."""
     REPEAT = "repeat"
     SUSPENDED = "suspended"
-    """For a missing state. With this and the next, the worker is suspended and must reset its state."""
+    """The verdict for a missing state. With SUSPENDED and RESET, the worker is suspended and must reset its state."""
     RESET = "reset"
-    """For a wrong correction."""
+    """The verdict for a wrong correction."""
     RETIRED = "retired"
     CONVICTED = "convicted"
 
@@ -70,7 +74,7 @@ def _set_status(state: AuditState, worker: int, status: Status) -> AuditState:
 
 
 def _raise_alert(state: AuditState, worker: int) -> AuditState:
-    """Makes suspects of the workers that resemble `worker`."""
+    """Adds the change of `worker` to the signature, which makes suspects of the workers that resemble it."""
     change = state.histories.averages[worker] - state.histories.baselines[worker]
     signature = np.float32(SIGNATURE_DECAY) * state.signature + change
     return replace(state, signature=signature, failure_round=state.round_number)
@@ -118,7 +122,7 @@ def _apply_failure(state: AuditState, worker: int, *, is_state_missing: bool) ->
 def apply_result(
     state: AuditState, audit_id: int, result: ReplayResult, policy: AuditPolicy
 ) -> tuple[AuditState, Verdict]:
-    """Ends an audit. The result of one that is not running changes nothing, so a result may be delivered twice."""
+    """Ends the audit `audit_id`. An audit that is not running is ignored, so a result may be delivered twice."""
     if (audit := state.running_audits.get(audit_id)) is None:
         return state, Verdict.NONE
     worker, outcome, correction_sketches = audit.worker, result.outcome, result.correction_sketches
@@ -145,7 +149,7 @@ def apply_result(
         return replace(state, pins=state.pins | {worker: repeat}), Verdict.REPEAT
     if audit.has_mismatched:  # One of the two auditors is faulty, so a later round decides.
         return _set_status(state, worker, Status.SUSPENDED), Verdict.NONE
-    if audit.rounds[-1] <= state.standings.voided_rounds[worker]:  # It has been ordered to reset since that round.
+    if audit.rounds[-1] <= state.standings.voided_rounds[worker]:  # The worker has since been ordered to reset.
         return state, Verdict.NONE
     if correction_sketches is None or not measure_correction_error(audit, correction_sketches) <= 1:
         return _apply_failure(state, worker, is_state_missing=False)

@@ -25,18 +25,24 @@ from pullpush.algorithm.rules.tensor_filter import filter_tensors, normalize_ten
 from pullpush.algorithm.settings import ResolvedSettings
 
 CLEARED_RESEMBLANCE_DECAY = 0.98
-"""Per round. A worker is a suspect again only above the resemblance at which it passed."""
+"""The decay per round of the resemblance at which a worker passed. The worker is a suspect again only above that
+resemblance.
+"""
 TENSOR_SUSPECT_TRUST = 0.5
 TENSOR_SUSPECT_SCORE = 3.0
 """A worker with under TENSOR_SUSPECT_TRUST of its weight in some tensor ranks among the suspects with this score."""
 DISTRUST_ROUND_COUNT = 35
-"""For this long after a missing state or a wrong correction, an audit raises none of that worker's allowances."""
+"""For this many rounds after a missing state or a wrong correction, an audit raises none of the worker's allowances."""
 DISTRUST_RESET_RATE = 0.01
-"""Nor does it above this moving average of resets, which lasts as long after one reset."""
+"""An audit also raises no allowance while the worker's moving average of resets exceeds this value. After one reset,
+that lasts about DISTRUST_ROUND_COUNT rounds.
+"""
 RESET_GRACE_ROUND_COUNT = 3
 """A worker that is sealed this many rounds after a reset order without a reset loses its weight until it resets."""
 UNSEEN_ROUND_UNCERTAINTY = 1000.0
-"""After rounds that the state has not seen, this multiplies each correction's tolerance, and decays as it does."""
+"""After rounds that the state has not seen, this factor widens each correction's tolerance. It decays with the
+correction.
+"""
 _MIN_TRUST = 1e-12  # A score never takes a worker out of the quorum.
 
 
@@ -52,12 +58,12 @@ class AuditedRound:
     """The result of `weigh_round`."""
 
     result: RuleResult
-    """Its `state` is contained in the next field, and need not be stored."""
+    """The weights. `result.state` is contained in `state`, and need not be stored."""
     state: AuditState
-    """Valid once the round has committed."""
+    """The next state, which is valid once the round has committed."""
     scores: Doubles
     correction_factor: float
-    """Every sealed worker multiplies its drift correction by this before it absorbs the aggregate."""
+    """Every sealed worker multiplies its drift correction by this factor before it absorbs the aggregate."""
 
 
 def find_weightless(state: AuditState, inputs: AuditInputs) -> Mask:
@@ -104,7 +110,7 @@ def _begin_round(state: AuditState, inputs: AuditInputs) -> AuditState:
 def _compute_tensor_trust(
     state: AuditState, inputs: AuditInputs, sketches: Doubles, clip_factors: Doubles, trust: Doubles, group_size: int
 ) -> Doubles:
-    """Runs the default rule's tensor filter, which sees a shift that is too small a part of the update for a score."""
+    """Runs the default rule's tensor filter, which detects a shift that is too small to affect a score."""
     sealed, histories = inputs.sealed, state.histories
     tensor_state = _TensorState(histories.tensor_sums, histories.tensor_cosines, state.aggregate_count)
     coverage, _ = compute_coverage(sketches, sealed.step_fractions, trust)
@@ -121,7 +127,7 @@ def _find_similar(state: AuditState, inputs: AuditInputs, policy: AuditPolicy, s
 def _compute_trust(
     state: AuditState, inputs: AuditInputs, policy: AuditPolicy, scores: Scores, is_weightless: Mask, group_size: int
 ) -> Doubles:
-    """Returns the part of its weight that each contribution keeps until audits decide."""
+    """Returns the fraction of its weight that each contribution keeps until audits decide."""
     sealed = inputs.sealed
     hold_score = policy.hold_score * max(policy.warmup_round_count / inputs.round_number, 1)
     trust: Doubles = np.square(np.minimum(hold_score / scores.values, 1))
@@ -131,7 +137,8 @@ def _compute_trust(
     has_failed = state.standings.correction_failure_counts[sealed.workers] >= MAX_FAILURE_COUNT
     trust[has_failed & (has_failed.sum() <= group_size)] = 0
     if policy.quarantines_similar_workers and has_recent_failure(state, policy.alert_round_count):
-        # Auditors need many rounds for f suspects. A heavy shard is audited at once, and its absence is costly.
+        # Auditors need many rounds for f suspects. A large shard is exempt: it is audited at once, and its absence is
+        # costly.
         is_candidate = _find_similar(state, inputs, policy, scores) & ~is_weightless
         is_candidate &= sealed.shard_weights <= policy.always_audited_weight * sealed.shard_weights.sum()
         ranking = np.argsort(-scores.resemblances, kind="stable")
@@ -156,7 +163,7 @@ def _create_evidence(
 
     suspicions = np.maximum(scores.values, TENSOR_SUSPECT_SCORE * is_tensor_filtered)
     if policy.ranks_unclipped:
-        # The whole upload enters the drift correction, which sends it again in later rounds that replay exactly.
+        # The whole upload enters the drift correction, which adds it to later rounds that replay exactly.
         suspicions *= np.square(corrections.gain_ratios / np.maximum(scores.clip_factors, 1e-6))
     is_similar = _find_similar(state, inputs, policy, scores)
     excesses = (suspicions - 1) * (suspicions > policy.suspect_score) + scores.resemblances * is_similar
@@ -187,6 +194,7 @@ def _create_evidence(
         corrections=corrections.sketches,
         correction_scales=corrections.scales,
         probes=probes,
+        aggregate_estimate=corrections.aggregate_estimate,
     )
 
 

@@ -8,14 +8,16 @@ from pullpush.algorithm.kernels import Doubles, Floats
 MAX_DEVIATION_FACTOR = 1.5
 MAX_MEAN_ERROR = 0.5
 """The first layer's buffers fit the inputs within this factor of the deviation, and this many deviations of the mean.
-No exact test exists: the buffers are averages over another sample of the data, and have drifted in training."""
+No exact test exists: the buffers are averages over another sample of the data, and have drifted in training.
+journal/bugs/accuracy-500-small-input-shift.md has the errors in both directions."""
 
 
 def pool_moments(means: Doubles, variances: Doubles, hostile_count: int) -> Doubles:
-    """Returns the mean and the variance of the workers' pooled data. Takes [worker, channel], with NaN to abstain.
+    """Returns the mean and the variance of the workers' pooled data.
 
-    Each column is first clipped to the range that `hostile_count` rows cannot leave. The rows of the two arrays need
-    not correspond, so a site can send sorted columns.
+    `means` and `variances` are [worker, channel], with NaN for no value. Each column is first clipped to the range that
+    `hostile_count` rows cannot leave. The rows of the two arrays need not correspond, so a site can send sorted
+    columns.
     """
     means, variances = (_winsorize(rows, hostile_count) for rows in (means, variances))
     return np.stack([np.nanmean(means, axis=0), np.nanmean(variances, axis=0) + np.nanvar(means, axis=0)])
@@ -41,9 +43,10 @@ def rebase_layer(weight: Floats, bias: Floats, old: Doubles, new: Doubles, epsil
 
 
 def describe_misfit(means: Doubles, deviations: Doubles, hostile_count: int) -> str | None:
-    """Takes a layer's normalized outputs, as [worker, channel]. Returns why its buffers do not fit, if so.
+    """Returns why a layer's buffers do not fit its data, or None.
 
-    Buffers hold the median worker's moments after a cold start, and otherwise those of the pooled data. Both fit.
+    `means` and `deviations` describe the layer's normalized outputs, as [worker, channel]. Buffers hold the median
+    worker's moments after a cold start, and otherwise those of the pooled data; both kinds count as fitting.
     """
     mean, variance = pool_moments(means, np.square(deviations), hostile_count)
     mean_size = float(np.median(np.minimum(np.abs(mean), np.abs(np.median(means, axis=0)))))
@@ -55,7 +58,10 @@ def describe_misfit(means: Doubles, deviations: Doubles, hostile_count: int) -> 
 
 
 def describe_excessive_spread(means: Doubles, deviations: Doubles) -> str | None:
-    """Takes a layer's inputs, as [worker, channel]. Returns why offsets cannot represent the workers' means, if so."""
+    """Returns why offsets cannot represent the workers' means, or None.
+
+    `means` and `deviations` describe a layer's inputs, as [worker, channel].
+    """
     distances = np.abs(means - np.median(means, axis=0)) / np.maximum(np.median(deviations, axis=0), 1e-38)
     distance = float(np.median(np.median(distances, axis=1)))
     if distance <= MAX_APPLIED_OFFSET:

@@ -9,7 +9,7 @@ Mask = NDArray[np.bool_]
 
 
 def compute_median(values: Doubles) -> float:
-    """Returns `np.median(values)` in a fifth of its time, which for a layer's channels is mostly overhead."""
+    """Returns `np.median(values)`, five times faster for the short arrays of a layer's channels."""
     ordered = np.sort(values)
     return float(np.nan if np.isnan(ordered[-1]) else (ordered[(len(values) - 1) // 2] + ordered[len(values) // 2]) / 2)
 

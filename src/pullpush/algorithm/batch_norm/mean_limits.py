@@ -12,25 +12,35 @@ from pullpush.algorithm.batch_norm.channel_map import Mask
 from pullpush.algorithm.kernels import Doubles
 
 MAX_CENTERED_MEAN = 1.0
-"""The inputs count as centered if the first layer's typical mean, in deviations, is within this, and no untrained
-layer's is beyond twice it. The next two limits then do not apply."""
+"""The inputs count as centered if the first layer's typical mean, in deviations, is within this limit, and no untrained
+layer's is beyond twice the limit. MAX_MEAN_SENSITIVITY and MAX_COMMITTED_MEAN then do not apply.
+"""
 MAX_MEAN_SENSITIVITY = 0.5
-"""The limit of the committed statistics' weight times the rate factor and the square of a layer's typical mean. They
-pass the gradient of the batch's mean, along which the loss's curvature grows with that square."""
+"""The limit of the committed statistics' weight times the rate factor and the square of a layer's typical mean. The
+committed statistics pass the gradient of the batch's mean, along which the loss's curvature grows with that square.
+"""
 MAX_COMMITTED_MEAN = 2.5
-"""A layer whose typical committed mean exceeds this is off-center, and gives the committed statistics no weight. The
-buffers cancel a change of that mean, so its gradient would persist and distort the offsets."""
+"""A layer whose typical committed mean exceeds this value is off-center, and gives the committed statistics no weight.
+The buffers cancel a change of that mean, so its gradient would persist and distort the offsets.
+"""
 REFERENCE_STEP_SIZE = 50.0
-"""Both squared means count in proportion less if the peak learning rate times a layer's step factor is below this."""
+"""If the peak learning rate times a layer's step factor is below this value, the layer's squared means count
+proportionally less toward MAX_MEAN_SENSITIVITY and MAX_COMMITTED_MEAN.
+"""
 MAX_MEAN_PER_OFFSET = 25.0
 MAX_MEAN_ABOVE_OFFSET = 8.0
-"""The buffers' error grows with a layer's typical committed mean, and a worker measures that error as an offset. Its
-offsets are negligible if the mean exceeds their root mean square by this factor, or by this many deviations."""
+"""The buffers' error grows with a layer's typical committed mean, and a worker measures that error as an offset. The
+offsets are negligible if the mean exceeds their root mean square by the factor MAX_MEAN_PER_OFFSET, or by
+MAX_MEAN_ABOVE_OFFSET deviations.
+"""
 
 
 @dataclass
 class MeanLimits:
-    """Each array has a value per channel, which is that of its layer. `offset_sizes` are root mean squares."""
+    """The state of the limits. Each array has its layer's value for each channel.
+
+    The methods' `offset_sizes` are the root mean squares of the layers' mean offsets.
+    """
 
     peak_own_means: Doubles
     peak_committed_means: Doubles
@@ -40,12 +50,16 @@ class MeanLimits:
     has_adaptive_steps: bool = False
     """Whether the optimizer normalizes its steps. The offsets, and not the curvature, then set the limit."""
     has_centered_inputs: bool | None = None
-    """The fleet's decision. Until that is committed, this worker's vote; None before its first measurement."""
+    """Whether the inputs are centered: the fleet's decision once committed, before that this worker's vote, and None
+    before the first measurement.
+    """
     has_single_class: bool | None = None
-    """Whether one class dominates the shard, so that it needs the gradient of the batch's mean; None if unknown."""
+    """Whether one class dominates the shard, so that the worker needs the gradient of the batch's mean. None if
+    unknown.
+    """
 
     def judge_inputs(self, first_channel: int, is_untrained: Mask) -> bool:
-        """Returns whether the inputs look centered, given a channel of the first layer."""
+        """Returns whether the inputs look centered. `first_channel` is a channel of the first layer."""
         input_mean = max(self.peak_own_means[first_channel], self.peak_committed_means[first_channel])
         untrained_mean = np.max(self.peak_own_means, where=is_untrained, initial=0)
         return bool(max(input_mean, untrained_mean / 2) <= MAX_CENTERED_MEAN)

@@ -38,17 +38,17 @@ class Measurement:
         return is_measured
 
     def widen_window(self, value_count: float) -> None:
-        """Takes a batch's values per channel."""
+        """Widens `window` to cover MIN_WINDOW_VALUE_COUNT values. `value_count` is a batch's values per channel."""
         self.window = max(self.window, math.ceil(MIN_WINDOW_VALUE_COUNT / value_count))
 
     def begin_round(self, local_steps: int) -> None:
-        """A window that is longer than a round continues the last round's averages."""
+        """Starts a round. If `window` is longer than `local_steps`, the last round's averages are continued."""
         is_continued = (self.window > local_steps) & np.isfinite(self.sums).all(axis=0)
         self.previous_sums = np.where(is_continued, self.sums, 0)
         self.start, self.end = np.full((2, *self.start.shape), np.nan)
 
     def record(self, channels: ChannelMap, step_count: int, averages: Doubles, decays: Doubles) -> Mask:
-        """Takes averages that began the round at zero, which still has the weight `decays`.
+        """Records moving `averages` that started the round at zero. `decays` is the remaining weight of that zero.
 
         Returns the channels whose `start` has changed.
         """

@@ -8,19 +8,21 @@ from pullpush.algorithm.batch_norm.channel_map import ChannelMap, Mask
 from pullpush.algorithm.kernels import Doubles
 
 MAX_APPLIED_OFFSET = 6.0
-"""The limit of the root mean square of the offsets that a layer adds. Later layers cannot train on larger ones."""
+"""The limit of the root mean square of the offsets that a layer adds. Later layers cannot train on larger offsets."""
 OFFSET_RATE = 0.3
-"""The part of its measured error by which an offset moves each round."""
+"""The fraction of its measured error by which an offset moves each round."""
 ANCHOR_WEIGHT = 0.05
 """Keeps the median offset near its first value, so that a persistent error of the buffers does not accumulate."""
 MOMENTUM_FACTOR = 0.8
-"""The part of the outer momentum by which the statistics are extrapolated; all of it amplifies their noise."""
+"""The fraction of the outer momentum by which the statistics are extrapolated. The full momentum would amplify their
+noise.
+"""
 BIAS_RATE = 0.4
-"""The part of the last prediction's error that is added to later predictions."""
+"""The fraction of the last prediction's error that is added to later predictions."""
 
 
 def measure_offsets(statistics: Doubles, committed: Doubles) -> Doubles:
-    """Returns the difference of the means in committed deviations, and that of the logarithmic deviations."""
+    """Returns the difference of the means, in committed deviations, and the difference of the log deviations."""
     means, log_deviations = statistics - committed
     return np.stack([means * np.exp(-committed[1]), log_deviations])
 
@@ -31,7 +33,7 @@ class Offsets:
 
     values: Doubles
     anchors: Doubles
-    """The first values: zero for a layer that had never trained."""
+    """The first value of each offset, which is zero for a layer that had never trained."""
     is_known: Mask
 
     @classmethod
@@ -40,12 +42,12 @@ class Offsets:
         return cls(np.zeros((2, channel_count)), np.zeros((2, channel_count)), np.zeros(channel_count, np.bool_))
 
     def assign(self, values: Doubles | float, mask: Mask) -> None:
-        """Sets the offsets and their anchors."""
+        """Sets the offsets and the anchors of the channels in `mask`."""
         np.copyto(self.anchors, values, where=mask)
         np.copyto(self.values, values, where=mask)
 
     def forget(self, mask: Mask) -> None:
-        """Makes the offsets zero and unknown."""
+        """Makes the offsets of the channels in `mask` zero and unknown."""
         self.assign(0, mask)
         self.is_known &= ~mask
 
@@ -62,14 +64,14 @@ class Offsets:
         return np.sqrt(channels.average_by_layer(self.values[0] ** 2))
 
     def limit_means(self, channels: ChannelMap, mean_offsets: Doubles) -> Doubles:
-        """Applies MAX_APPLIED_OFFSET, which training and the buffers must share to compute the same function."""
+        """Applies MAX_APPLIED_OFFSET. Training and the buffers must use the same limit to compute the same function."""
         limited: Doubles = mean_offsets / np.maximum(self.compute_sizes(channels) / MAX_APPLIED_OFFSET, 1)
         return limited
 
 
 @dataclass
 class Predictor:
-    """Extrapolates the worker's statistics as the outer step will the parameters."""
+    """Extrapolates the worker's statistics in the way that the outer step extrapolates the parameters."""
 
     previous_end: Doubles
     prediction: Doubles
@@ -82,15 +84,18 @@ class Predictor:
         return cls(np.full(shape, np.nan), np.full(shape, np.nan), np.zeros(shape))
 
     def forget(self, mask: Mask) -> None:
-        """Returns some channels to their state before any round."""
+        """Resets the channels in `mask` to their initial state."""
         self.previous_end[:, mask] = self.prediction[:, mask] = np.nan
         self.bias[:, mask] = 0
 
     def predict(self, start: Doubles, end: Doubles, origin: Doubles, momenta: Doubles, gains: Doubles) -> Doubles:
-        """Returns the statistics at the next commit. `origin` stands in for the previous round's end."""
+        """Returns the statistics at the next commit.
+
+        `origin` replaces the previous round's `end` where that is unknown.
+        """
         # The outer step continues the line through the last two averages of the local models.
         origin = np.where(np.isfinite(self.previous_end), self.previous_end, origin)
-        # A local model differs from that average by noise and drift, whose effect persists from round to round.
+        # A local model differs from the average by noise and drift, whose effect persists from round to round.
         self.bias += BIAS_RATE * gains * np.nan_to_num(start - self.prediction)
         self.prediction = end + MOMENTUM_FACTOR * momenta * (end - origin) + self.bias
         self.previous_end = end.copy()

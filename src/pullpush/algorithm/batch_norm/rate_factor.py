@@ -14,7 +14,7 @@ MARGIN = 1.25
 
 @dataclass
 class RateFactor:
-    """`value` follows the round's highest rate so far: see journal/bugs/wrong-1-rising-rate.md."""
+    """Tracks the round's highest learning rate, relative to the peak: see journal/bugs/wrong-1-rising-rate.md."""
 
     peak_rates: Doubles = field(default_factory=lambda: np.zeros(0))
     """The highest learning rate so far of each parameter group."""
@@ -22,19 +22,19 @@ class RateFactor:
     """The square root of the rate over its peak, in the parameter group that is nearest to its own peak."""
 
     def raise_peak_rates(self, rates: ArrayLike) -> None:
-        """Takes a rate that each parameter group has had."""
+        """Raises `peak_rates` to at least `rates`, which has a value per parameter group."""
         values = np.ravel(rates)
         if len(values) > len(self.peak_rates):
             self.peak_rates = np.pad(self.peak_rates, (0, len(values) - len(self.peak_rates)))
         self.peak_rates[: len(values)] = np.maximum(self.peak_rates[: len(values)], values)
 
     def begin_round(self, rates: ArrayLike) -> None:
-        """Takes each parameter group's rate for the round's first step."""
+        """Sets `value` from each parameter group's rate for the round's first step."""
         self.value = 0.0
         self.set_rates(rates, margin=1)
 
     def set_rates(self, rates: ArrayLike, margin: float = MARGIN) -> bool:
-        """Takes each parameter group's rate for the next step. Returns whether `value` has changed."""
+        """Raises `value` for each parameter group's rate for the next step. Returns whether `value` has changed."""
         self.raise_peak_rates(rates)
         pairs = zip(np.ravel(rates).tolist(), self.peak_rates.tolist(), strict=False)
         value = math.sqrt(max((max(rate, 0) / peak for rate, peak in pairs if peak > 0), default=1))

@@ -1,4 +1,7 @@
-"""The channels that rarely fire, and so train as in plain BatchNorm: see journal/bugs/wrong-67-dead-channels.md."""
+"""Finds the channels that are rarely active, which train as in plain BatchNorm.
+
+See journal/bugs/wrong-67-dead-channels.md.
+"""
 
 import numpy as np
 
@@ -7,17 +10,18 @@ from pullpush.algorithm.kernels import Doubles
 
 SPARSE_DEVIATION_FRACTION = 0.3
 """A channel is sparse below this fraction of its layer's mean committed deviation, as after a nearly dead ReLU. Its
-deviation is no usable unit once it fires."""
+deviation is too small to serve as a unit once the channel becomes active.
+"""
 MAX_SPARSE_FRACTION = 0.15
-"""If more of a rectified layer's channels are sparse, all of its channels count as sparse."""
+"""If a larger fraction of a rectified layer's channels is sparse, all of the layer's channels count as sparse."""
 MIN_RECTIFIED_RATIO = 0.9
 """A layer is rectified if the sum of its committed means exceeds this fraction of the sum of their absolute values."""
 MIN_RECTIFIED_MEAN = 0.1
-"""That sum must also exceed this fraction of the sum of the deviations."""
+"""The sum of a rectified layer's committed means must also exceed this fraction of the sum of its deviations."""
 
 
 def find_sparse_channels(channels: ChannelMap, committed: Doubles, is_data: Mask) -> Mask:
-    """Takes the committed statistics. The channels `is_data` are features of the data itself, and cannot die."""
+    """Returns the sparse channels of the `committed` statistics. Channels in `is_data` are never sparse."""
     is_sparse = np.zeros_like(is_data)
     indices = np.flatnonzero(~is_data)
     for part in filter(len, np.split(indices, np.flatnonzero(np.diff(channels.layer_indices[indices])) + 1)):
@@ -26,7 +30,7 @@ def find_sparse_channels(channels: ChannelMap, committed: Doubles, is_data: Mask
 
 
 def _find_dead_channels(means: Doubles, deviations: Doubles) -> Mask:
-    """Takes a layer's hidden channels. Returns the nearly dead ones, or all if it is rectified and has many."""
+    """Returns a layer's nearly dead channels, or all of its channels if it is rectified and many are nearly dead."""
     is_dead: Mask = deviations < SPARSE_DEVIATION_FRACTION * deviations.mean()
     if means.mean() > max(MIN_RECTIFIED_RATIO * np.abs(means).mean(), MIN_RECTIFIED_MEAN * deviations.mean()):
         is_dead |= is_dead.mean() > MAX_SPARSE_FRACTION

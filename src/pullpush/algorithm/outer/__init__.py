@@ -1,4 +1,4 @@
-"""The outer optimizers. To add one, subclass OuterOptimizer in a new file and list it in OUTER_OPTIMIZERS."""
+"""The outer optimizers. To add an optimizer, subclass OuterOptimizer in a new file and list it in OUTER_OPTIMIZERS."""
 
 import pkgutil
 

@@ -12,12 +12,12 @@ RebasedLayers = tuple[tuple[int, float], ...]
 
 
 class OuterCoefficients(NamedTuple):
-    """Everything about a step that varies by round or by setting. The commit stores it, so replay needs no settings."""
+    """The parameters of one outer step. The commit stores them, so replay needs no settings."""
 
     rate: float
     momentum: float
     rebased_layers: RebasedLayers | None = None
-    """Unless it is None, the round makes this rebase instead of an outer step."""
+    """If not None, the round rebases these layers instead of making an outer step."""
 
     def damp_step(self, factor: float, *, clears_velocity: bool = False) -> "OuterCoefficients":
         """Multiplies the rate by `factor`, but does not lower the gain `rate / (1 - momentum)` to less than 1."""

@@ -13,7 +13,7 @@ from pullpush.algorithm.settings import ResolvedSettings
 
 
 class NesterovOptimizer(OuterOptimizer):
-    """The optimizer of every run whose manifest names none."""
+    """The optimizer of every run whose manifest has no `outer_optimizer`."""
 
     state_names = ("velocity",)
 

@@ -1,4 +1,4 @@
-"""The aggregation rules. To add one, subclass AggregationRule in a new file and list it in RULES."""
+"""The aggregation rules. To add a rule, subclass AggregationRule in a new file and list it in RULES."""
 
 from __future__ import annotations
 

@@ -32,9 +32,9 @@ class MedianRule(TrimmedMeanRule):
 
 @compile_block_function
 def _find_threshold(column: Floats, sign: np.float32, trim_count: int) -> tuple[np.float32, int]:
-    """Returns a threshold on `sign` x `column` that only the `trim_count` lowest values can be below, and how many are.
+    """Returns a threshold and the number of values of `sign` x `column` below it, at most `trim_count`.
 
-    It bisects the bits of the threshold, since counting vectorizes better than sorting.
+    Bisects the bits of the threshold, since counting vectorizes better than sorting.
     """
     key, threshold, below_count = 0, np.float32(-np.inf), 0
     for bit in range(31, -1, -1):

@@ -13,19 +13,27 @@ from pullpush.algorithm.rules.filter_state import FilterState
 MIN_RATE_FACTOR = 0.2
 SETTLED_RATE_FACTOR = 1 / 3
 SETTLED_LIMITS = (-0.25, 2.0)
-"""Of the progress cosine and the excess ratio. Below both, the workers converge within a round and only undo the
-previous aggregate's noise. The factor is then at least SETTLED_RATE_FACTOR, so the run does not count as degraded."""
+"""Limits of the progress cosine and of the excess ratio. Below both limits, the workers converge within a round and
+only undo the previous aggregate's noise. The rate factor is then at least SETTLED_RATE_FACTOR, so the run does not
+count as degraded.
+"""
 REVERSAL_LIMITS = (0.003, 0.08)
-"""Of the reversal, in units of the squared spread and of the aggregate's squared norm. The larger limit applies."""
+"""Limits of the reversal, in units of the squared spread and of the aggregate's squared norm. The larger limit applies
+in each round.
+"""
 REVERSING_EXCESS_LIMIT = 0.15
 """A reversal counts only if the excess is above this multiple of the noise, since a stable run reverses noise too."""
 EXCESS_LIMITS = (0.025, 1.0)
-"""Of the excess without progress, in units of the squared spread and of the noise. The larger limit applies."""
+"""Limits of the excess without progress, in units of the squared spread and of the noise. The larger limit applies."""
 MIN_PROGRESS_COSINE = 0.1
 MIN_UNIFORMITY = 6.0
-"""Of the workers' median reversal over its median absolute deviation. Workers with IID shards reverse alike."""
+"""Uniformity is the workers' median reversal over its median absolute deviation. Workers with IID shards have similar
+reversals.
+"""
 UNIFORM_EXCESS_LIMIT = 2.0
-"""In units of the squared spread. A smaller uniform oscillation is harmless, and a lower rate would slow the run."""
+"""The limit of the excess in a uniform oscillation, in units of the squared spread. A smaller oscillation is harmless,
+and a lower rate would slow the run.
+"""
 _MAX_UNIFORMITY = 15.0
 _MIN_MEASURED_REVERSAL = 0.015  # in squared spreads; below it, the workers' noise hides the uniformity
 _UNIFORMITY_AVERAGING_RATE = 0.3
@@ -47,7 +55,8 @@ def compute_rate_factor(
     averages, log_factor, uniformity = np.split(state.damping_row, [3, 4])
     squared_norm = float(multiply_arrays(aggregate, aggregate))
     distances = np.minimum(compute_distances(sketches, aggregate), _MAX_RATIO * spread)
-    # Distances from the updates' own mean understate their noise by this factor. One update alone may be all noise.
+    # Distances from the updates' own mean understate their noise by `variance_factor`. A single update may be all
+    # noise.
     variance_factor = 1 - float(multiply_arrays(shares, shares))
     noise = float(np.square(shares * distances).sum()) / variance_factor if variance_factor > 0.25 else squared_norm
     noise = max(noise, 1e-100)

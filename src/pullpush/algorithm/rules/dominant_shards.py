@@ -22,47 +22,61 @@ TRUST_RANGE = (0.2, 0.4)
 """The trust from the other filters at which all and none of the exemption is lost."""
 DIVERGENCE_GROWTH = 1.1
 DIVERGENCE_COSINE = 0.1
-"""A worker loses all of it at once if the median norm has exceeded its average by DIVERGENCE_GROWTH in two rounds, and
-the worker's cosine with the previous aggregate exceeds the median by this. An honest shard partly undoes that."""
+"""A worker loses its whole exemption at once if the median norm has exceeded its average by DIVERGENCE_GROWTH in two
+rounds, and the worker's lead exceeds DIVERGENCE_COSINE. The lead is the worker's cosine with the previous aggregate,
+minus the median cosine. An honest shard partly undoes the previous aggregate.
+"""
 LEAD_JUMP_LIMITS = (0.22, 4.5)
-"""It also loses all of it if that cosine exceeds DIVERGENCE_COSINE, and its lead over the median has jumped by both of
-these in one round: an absolute value, and a multiple of the root mean square of its recent changes."""
+"""A worker also loses its whole exemption if its cosine with the previous aggregate exceeds DIVERGENCE_COSINE, and its
+lead has jumped by both limits in one round: an absolute value, and a multiple of the root mean square of the lead's
+recent changes.
+"""
 MIN_STEADY_GROWTH = 0.8
 """Below this growth of the median norm the learning rate has dropped, which changes an honest shard's lead too."""
 PERSISTENCE_DECAY = 0.97
 PERSISTENCE_RANGE = (1.35, 1.6)
 """Persistence is the norm of a worker's sum of unit deviations from the weighted mean, over the median worker's. At
-these, its loss is 0 and 1. Drift correction keeps an honest shard's near 1."""
+these persistences, none and all of the exemption is lost. Drift correction keeps an honest shard's persistence near 1.
+"""
 COMPONENT_RANGE = (0.36, 0.46)
-"""The same for that sum's component along the model's displacement."""
+"""Like PERSISTENCE_RANGE, for the component of the sum of unit deviations along the model's displacement."""
 PERSISTENCE_WARMUP = 1.5
-"""Divided by the round number, this widens both ranges: the first displacements are mostly the shard's updates."""
+"""Divided by the round number, this value raises PERSISTENCE_RANGE and COMPONENT_RANGE, since the first displacements
+are mostly the shard's updates.
+"""
 DISPLACEMENT_COSINE_RANGE = (0.05, 0.12)
-"""Both losses are scaled from 0 to 1 by the sum's cosine with the model's displacement. The deviations of an honest
-shard with too little weight persist too, but the model does not follow them."""
+"""The losses from PERSISTENCE_RANGE and COMPONENT_RANGE are scaled from 0 to 1 over this range of the sum's cosine with
+the model's displacement. The deviations of an honest shard with too little weight persist too, but the model does not
+follow them.
+"""
 MAX_PERSISTENCE_LOSS = 6.0
-"""Multiplies the square of the first loss. The part above 1 delays the recovery: the model no longer follows a capped
-shard, so the evidence against it fades although it has not changed."""
+"""Multiplies the square of the loss from PERSISTENCE_RANGE. The part above 1 delays the recovery: the model no longer
+follows a capped shard, so the evidence against it fades even if its behavior is the same.
+"""
 MIN_LASTING_LOSS = 1 / 3
-"""A smaller loss is not multiplied."""
+"""MAX_PERSISTENCE_LOSS does not apply to a smaller loss."""
 MAX_PROJECTION_SHARE = 0.13
-"""Times the square root of f, this is the largest share of the weight at which an honest shard stays within the group
-filter's limit along the model's displacements."""
+"""This value times the square root of f is the largest share of the weight at which an honest shard stays within the
+group filter's limit along the model's displacements.
+"""
 PROJECTION_PERSISTENCE_RANGE = (1.1, 1.3)
-"""A larger shard has a wider limit, which fades out over this range of its persistence."""
+"""A shard above MAX_PROJECTION_SHARE has a wider limit, which fades out over this range of the shard's persistence."""
 IDLE_NORM_RANGE = (0.05, 0.1)
 """The multiples of the median norm per step at which an update loses all and none of its exemption, in that round only.
 An update near zero shortens the aggregate by its weight, and the other workers' drift corrections amplify that."""
 EXEMPTION_RECOVERY = 0.01
-"""Per round."""
+"""The part of an exemption that a worker recovers per round."""
 RESTART_GROWTH = 4.0
 SETTLING_ROUND_COUNT = 12
-"""Nothing is lost in this many rounds after the start, or after the median norm has jumped by RESTART_GROWTH, as in a
-warm restart of the learning rate."""
+"""The bias and divergence tests are off for this many rounds after the start, or after the median norm has jumped by
+RESTART_GROWTH, as in a warm restart of the learning rate.
+"""
 RETURN_ALLOWANCE = 0.3
 RETURN_ROUND_COUNT = 20
-"""After a long absence, a worker's bias is large until the model has learned its data. Both ranges are then wider by
-RETURN_ALLOWANCE for this many rounds, and that fades over as many more."""
+"""After a long absence, a worker's bias is large until the model has learned its data. BIAS_EXCESS_RANGE and
+TRUST_RANGE are then relaxed by RETURN_ALLOWANCE for RETURN_ROUND_COUNT rounds, and the allowance fades over as many
+more.
+"""
 _CREDIT_PER_ABSENT_ROUND = 4
 _AVERAGING_RATES = (0.3, 0.01)  # of the usual bias, while the run settles and later
 _NORM_AVERAGING_RATE = 0.2
@@ -83,7 +97,7 @@ def _compute_bias_excesses(state: FilterState, workers: Indices, directions: Dou
 
 
 def _compute_return_fractions(state: FilterState, workers: Indices) -> Doubles:
-    """Returns the part of RETURN_ALLOWANCE that each of `workers` has earned by its absence, and counts this round."""
+    """Returns the fraction of RETURN_ALLOWANCE that each of `workers` gets for its absence. Counts this round."""
     credits = state.exemption_rows[:, -3]
     is_sealed = np.isin(np.arange(len(credits)), workers)
     credits[:] = np.clip(credits + np.where(is_sealed, -1, _CREDIT_PER_ABSENT_ROUND), 0, 2 * RETURN_ROUND_COUNT)
@@ -171,7 +185,7 @@ def compute_exemption_factors(state: FilterState, inputs: RuleInputs, max_shard_
 def compute_projection_factors(
     state: FilterState, inputs: RuleInputs, group_size: int, max_shard_weight: float
 ) -> Floats:
-    """Returns a factor per worker of the fleet. The model follows an honest shard in proportion to its weight."""
+    """Returns each worker's factor on its projections. The model follows an honest shard in proportion to weight."""
     weights = inputs.shard_weights * compute_exemption_factors(state, inputs, max_shard_weight)
     cap = compute_weight_cap(inputs.shard_weights, max_shard_weight)
     limit = max(cap, MAX_PROJECTION_SHARE * np.sqrt(group_size) * weights.sum())

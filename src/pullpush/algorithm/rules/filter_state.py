@@ -6,20 +6,24 @@ from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 
 DEVIATION_SUM_DECAYS = (0.996, 0.85)
-"""Per round. The first outlasts the memory of drift correction, which amplifies a persistent bias."""
+"""The decay per round of the long sum and of the short sum. The long sum outlasts the memory of drift correction, which
+amplifies a persistent bias.
+"""
 DISPLACEMENT_DECAYS = (1.0, 0.998, 0.985, 0.93)
-"""Per round. `filter_groups` requires the first to be 1."""
+"""The decay per round of each displacement. `filter_groups` requires the first to be 1."""
 MAX_TENSOR_SUM_COUNT = 256
-"""Per worker. In a model with more tensors, neighbors share a sum, so that the state fits into one message."""
+"""The most tensor sums per worker. In a model with more tensors, adjacent tensors share a sum, so that the state fits
+into one message.
+"""
 DIRECTION_SUM_SIZE = 256
-"""Per worker, in dominant_shards.py and new_data.py."""
+"""The length of each worker's direction in dominant_shards.py and new_data.py."""
 
 _ROW_SIZE = len(DEVIATION_SUM_DECAYS) * SKETCH_SIZE + 1
 _DISPLACEMENT_ROW_COUNT = len(DISPLACEMENT_DECAYS) // len(DEVIATION_SUM_DECAYS)
 
 
 def _split_sections(stored: Floats) -> list[Floats]:
-    """A state ends with the shape of each section and minus their count. An older state is one section, and no more."""
+    """Splits a state, which ends with each section's shape and minus the section count. An old state has neither."""
     if not len(stored) or stored[-1] > -1:
         return [stored]
     shapes = stored[2 * int(stored[-1]) - 1 : -1].astype(np.int64).reshape(-1, 2)
@@ -51,7 +55,7 @@ class FilterState:
     counts those aggregates. A row per worker follows, with the decayed sums of its deviations and the trust that it
     has yet to recover.
 
-    The other sections belong to damping.py, opposition.py, tensor_filter.py, dominant_shards.py and new_data.py.
+    The other sections belong to damping.py, sign_flip_filter.py, tensor_filter.py, dominant_shards.py and new_data.py.
     """
 
     def __init__(self, stored: Floats, worker_count: int, tensor_count: int = 1) -> None:
@@ -81,7 +85,7 @@ class FilterState:
         self._displacement_rows = rows[:_DISPLACEMENT_ROW_COUNT, :-1]
         self.worker_rows = rows[_DISPLACEMENT_ROW_COUNT:]
         self.previous_aggregate, self.damping_row = np.split(sections[1], [SKETCH_SIZE])
-        self.opposition_rows = sections[2].reshape(worker_count, -1)
+        self.agreement_rows = sections[2].reshape(worker_count, -1)
         self.tensor_sums = sections[3].reshape(worker_count, tensor_count, TENSOR_SKETCH_SIZE)
         self.exemption_rows = sections[4].reshape(worker_count, -1)
         self.norm_row = sections[5]
@@ -92,7 +96,7 @@ class FilterState:
 
     @property
     def aggregate_count(self) -> int:
-        """The rounds that this state has seen."""
+        """The number of aggregates that were added to this state."""
         return int(self.values[_ROW_SIZE - 1])
 
     def get_displacements(self) -> Floats:

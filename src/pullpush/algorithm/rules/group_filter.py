@@ -20,7 +20,7 @@ from pullpush.algorithm.sketch import SKETCH_SIZE
 BIAS_MARGIN = 0.2
 """A bias may exceed the median group's by this fraction, or by two standard deviations if that is more."""
 PROJECTION_LIMIT = 3.5
-"""Of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
+"""Limit of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
 BIAS_CLIP_RANGE = 2.0
 """Up to this multiple of the limit, a bias is only scaled down to the limit. A steeper penalty would drop a rare class:
 the less weight its holders get, the larger their bias grows."""
@@ -29,7 +29,7 @@ SUPPORT_FACTOR = 2.5
 worker reaches. The weakest holder of a class has 40% to 80% of the holders' mean projection."""
 SUPPORTED_SHORT_BIAS_FACTOR = 1.6
 """Widens the short sum's limit for a supported bias, which a small class raises at a low learning rate."""
-_DISPLACEMENT_GAIN = 6.0  # of squared lengths along a displacement; lets the search find groups with a small bias there
+_DISPLACEMENT_GAIN = 6.0  # multiplies squared lengths along a displacement, so that the search finds small biases there
 _SEED_COUNT = 64
 _POWER_ITERATION_COUNT = 3
 _MAX_PASS_COUNT = 6
@@ -46,7 +46,7 @@ def _select_largest(values: Floats, count: int) -> NDArray[np.bool_]:
 
 
 def _compute_fourth_power(values: Doubles) -> Doubles:
-    """NumPy rounds `values**4` differently on CPUs with AVX-512."""
+    """Squares twice, because NumPy rounds `values**4` differently on CPUs with AVX-512."""
     return np.square(np.square(values))
 
 
@@ -86,7 +86,8 @@ def _compute_projection_ratios(
     centered = displacement_projections - multiply_arrays(scales, displacement_projections) / scales.sum()
     components = multiply_arrays(members * scales, centered) / group_size
     typical_components = np.maximum(np.median(np.abs(components), axis=0), median_bias / math.sqrt(SKETCH_SIZE))
-    # A penalty moves the model against its group, so a limit on negative recent components would escalate itself.
+    # A penalty moves the model against the penalized group, so a limit on negative recent components would cause
+    # further penalties.
     components[:, 0] = np.abs(components[:, 0])
     # In a small fleet, the model also follows a single honest worker that holds a class alone.
     limits = PROJECTION_LIMIT * (1 + 1 / group_size**2) * typical_components
@@ -144,12 +145,13 @@ def filter_groups(
         if ratios.max() <= 1 + _TOLERANCE:
             break
 
-        # The largest biases go first: they shift the center, and with it every other group's bias.
+        # The largest biases are penalized first: they shift the center, and thus every other group's bias.
         is_flagged = ratios > max(1, 0.7 * ratios.max())
         bias_divisors = BIAS_CLIP_RANGE * _compute_fourth_power(bias_ratios / BIAS_CLIP_RANGE)
         divisors = np.max([ratios, bias_divisors, _compute_fourth_power(projection_ratios)], axis=0)
         penalties = 1 - 1 / divisors[is_flagged, None]
-        # A member takes the whole penalty from the geometric mean of the bias and its limit; below, a squared part.
+        # A member gets the full penalty if its projection reaches the geometric mean of the bias and its limit. Below
+        # that level, the penalty falls quadratically.
         full_penalty_levels = np.maximum(biases[is_flagged] / np.sqrt(ratios[is_flagged]), 1e-6)
         involvement = np.clip((members * projections)[is_flagged] / full_penalty_levels[:, None], 0, 1) ** 2
         trust = np.maximum(trust * (1 - (penalties * involvement).max(axis=0)), _MIN_TRUST)

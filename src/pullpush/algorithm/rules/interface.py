@@ -38,7 +38,7 @@ class RuleInputs:
     shard_weights: Doubles
     """The nominal weights."""
     step_fractions: Doubles
-    """Steps taken over H. The workers report them, so they may be false."""
+    """The steps taken, as a fraction of H. The workers report these values, so they may be false."""
     max_filtered_count: int
     """The most contributions that may get zero weight."""
 
@@ -54,11 +54,15 @@ class RuleResult:
     spread: float
     """Median distance of an update from the aggregate, estimated from the sketches."""
     state: Floats
-    """One-dimensional. The replicas store it, and the next round receives it if this round commits."""
+    """The rule's new state, one-dimensional. The replicas store it, and the next round receives it if this round
+    commits.
+    """
     rate_factor: float = 1.0
     """Multiplies this round's outer rate. It is below 1 if the outer step has been oscillating."""
     lowest_weight_fractions: Doubles | None = None
-    """The lowest such part in any tensor, if it can be below `weight_fractions`. Records store it as `lowest_trust`."""
+    """Each contribution's lowest weight fraction in any tensor, if that can be below `weight_fractions`. Records store
+    it as `lowest_trust`.
+    """
     clears_velocity: bool = False
     """Whether this round's outer step has a momentum of 0, which drops what earlier aggregates have yet to apply."""
 
@@ -67,7 +71,7 @@ class AggregationRule(ABC):
     """Turns the measurements of a round's contributions into weights. Instances hold no state between rounds."""
 
     version = 1
-    """Stored in the manifest. Raise it with each change of the weights that the same inputs get."""
+    """Stored in the manifest. Increment it whenever a change gives different weights for the same inputs."""
     sketch_size = SKETCH_SIZE
     """The length of the sketches of `create_sketcher`."""
     caps_shard_weights = False
@@ -79,14 +83,15 @@ class AggregationRule(ABC):
         self.settings = settings
 
     def create_sketcher(self, seed: int, block_tensors: Indices) -> Sketcher:
-        """Returns what aggregators measure with. Workers do not know `seed`."""
+        """Returns the Sketcher with which aggregators measure uploads. Workers do not know `seed`."""
         return Projection(seed, block_tensors)
 
     @abstractmethod
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:
         """Returns the weights, given the `state` of the previous commit. Must be a pure function of its arguments.
 
-        It must also give the same bits on every CPU: use `multiply_arrays` for `@`, and no power but the square.
+        The method must also give the same bits on every CPU: use `multiply_arrays` for `@`, and no power but the
+        square.
         """
 
     @staticmethod

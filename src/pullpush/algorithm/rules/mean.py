@@ -37,7 +37,7 @@ def compute_weighted_mean(
 ) -> RuleResult:
     """Returns the mean of the clipped updates, weighted by `trust` x nominal weight, and adds it to `state`.
 
-    `center` stands for the sketch of the aggregate, if the aggregate is not that mean.
+    `center` replaces the sketch of the aggregate, if the aggregate is not the weighted mean.
     """
     shares = trust * inputs.shard_weights / multiply_arrays(trust, inputs.shard_weights)
     sketches = inputs.sketches * clip_factors[:, None]

@@ -11,28 +11,32 @@ from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import compute_gram, multiply_arrays, normalize_rows
 
 MIN_BIAS = 1.3
-"""Of each member's projection on the members' common direction, in units of the median row's norm."""
+"""Minimum of each member's projection on the members' common direction, in units of the median row's norm."""
 MAX_RESIDUAL = 1.25
-"""Of the rest of each member's row, in the same units."""
+"""Maximum norm of each member's row without that projection, in units of the median row's norm."""
 MIN_COSINE = 0.85
-"""Of each member with the common direction."""
+"""Minimum cosine of each member with the common direction."""
 UNRELATED_COSINE = 0.75
 MAX_BIAS_RATIO = 2.5
-"""Of the largest member's projection to the smallest."""
+"""Maximum ratio of the members' largest projection to their smallest."""
 MAX_COMPONENT = 12.0
-"""Of a residual along a displacement of the model, in multiples of the median row's component."""
+"""Maximum component of a residual along a displacement of the model, in multiples of the median row's component."""
 COSINE_GAP_RANGE = (0.5, 0.7)
-"""Of a row's largest cosine with another row, less its f-th largest: from a fragmentation of 0 to 1. The median is
-below 0.45 on Dirichlet shards, and above 0.75 on sorted ones.
-See journal/bugs/accuracy-13-classes-of-few-workers.md."""
+"""The gaps at which the fragmentation is 0 and 1. A row's gap is its largest cosine with another row, minus its f-th
+largest. The median gap is below 0.45 on Dirichlet shards, and above 0.75 on sorted ones. See
+journal/bugs/accuracy-13-classes-of-few-workers.md.
+"""
 REVERSED_COSINE_RANGE = (-0.6, -0.2)
-"""Of a deviation's cosine with its sender's long sum, as a multiple of the (f + 1)-th lowest: from trust 0 to 1."""
+"""The cosines of a deviation with its sender's long sum at which trust is 0 and 1, as multiples of the (f + 1)-th
+lowest cosine.
+"""
 CLIPPED_COSINE_RANGE = (0.3, 0.7)
-"""The same for a clipped update. It fades out over CLIP_FACTOR_RANGE."""
+"""Like REVERSED_COSINE_RANGE, for a clipped update. The loss fades out over CLIP_FACTOR_RANGE."""
 CLIP_FACTOR_RANGE = (0.8, 1.0)
 MIN_CLUSTER_COSINE = 0.9
-"""Of a long sum's largest cosine with another one, as a multiple of the median. A worker below this is not tested,
-because one with mixed classes has no fixed bias."""
+"""Minimum of a long sum's largest cosine with another long sum, as a multiple of the median. A worker below the minimum
+is not tested, because a worker with mixed classes has no fixed bias.
+"""
 MIN_REFERENCE_COSINE = 0.1
 """If the (f + 1)-th lowest cosine is below this, an honest bias has changed too, and no worker loses trust."""
 
@@ -57,8 +61,9 @@ def compute_bias_change_losses(
 ) -> Doubles:
     """Returns the trust to remove from at most `group_size` workers whose `deviations` do not continue their `rows`.
 
-    In a fragmented fleet every worker has a large bias, so the group filter accepts another one in its place. An honest
-    bias keeps its direction, and grows if its worker loses weight. See journal/bugs/accuracy-50-changed-bias.md.
+    In a fragmented fleet every worker has a large bias, so the group filter also accepts a different bias of the same
+    size. An honest bias keeps its direction, and grows if its worker loses weight. See
+    journal/bugs/accuracy-50-changed-bias.md.
     """
     units = normalize_rows(rows).astype(np.float32)
     cosines = (units[is_sealed] * normalize_rows(deviations)).sum(axis=1)

@@ -13,15 +13,21 @@ from pullpush.algorithm.rules.filter_state import DIRECTION_SUM_SIZE, FilterStat
 from pullpush.algorithm.rules.interface import RuleInputs
 
 INITIAL_UPDATE_COUNT = 3
-"""One of a worker's first updates must be long and unrelated to the others'. One that breaks later stays clipped."""
+"""One of this many first updates of a worker must be long and unrelated to the others'. A worker that breaks later
+stays clipped.
+"""
 CLIP_FACTOR_RANGE = (0.005, 0.6)
-"""Of that update. An update with a smaller factor can be as long as the model."""
+"""The range of the clip factor of such a long first update. An update with a smaller factor can be as long as the
+model.
+"""
 MAX_UNRELATED_COSINE = 0.3
-"""With the sum of the unclipped updates. Below minus this, those oppose an update."""
+"""Maximum cosine of an unrelated update with the sum of the unclipped updates. Below the negated value, the unclipped
+updates oppose the update.
+"""
 MIN_REPEAT_COSINE = 0.5
-"""With the worker's previous update."""
+"""Minimum cosine of an update with the same worker's previous update."""
 LIMIT_GROWTH = 3.0
-"""Per round."""
+"""The factor by which a worker's limit may grow per round."""
 INITIAL_BUDGET = 0.1
 BUDGET_PER_DECREASE = 2.0
 """The weight that a worker gains, summed over all rounds, is at most INITIAL_BUDGET plus this multiple of the relative
@@ -31,7 +37,7 @@ decrease of its norm from its peak."""
 def relax_clip_factors(state: FilterState, inputs: RuleInputs, clip_factors: Doubles, max_factors: Doubles) -> Doubles:
     """Returns `clip_factors`, raised for the workers that have passed every test since one of their first updates.
 
-    `max_factors` are those of the limit that f attackers require. The stricter limits are for more than f of them.
+    `max_factors` are the clip factors that f attackers require; the stricter limits are for more than f attackers.
     `state.relaxation_rows[worker]` holds its update count, the multiplier on its limit (0 after a failed test), its
     peak norm, and the weight that it has gained.
     """

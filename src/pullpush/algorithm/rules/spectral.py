@@ -18,7 +18,7 @@ from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, Rule
 from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_mean
 from pullpush.algorithm.rules.minorities import compute_bias_change_losses, compute_fragmentation, find_minorities
 from pullpush.algorithm.rules.new_data import relax_clip_factors
-from pullpush.algorithm.rules.opposition import filter_opposition
+from pullpush.algorithm.rules.sign_flip_filter import filter_sign_flips
 from pullpush.algorithm.rules.tensor_filter import filter_tensors, normalize_tensor_trust
 from pullpush.algorithm.shard_weights import compute_weight_cap
 from pullpush.algorithm.sketch import SKETCH_SIZE
@@ -28,21 +28,25 @@ NOISE_NORM_RANGE = (1.8, 2.6)
 NOISE_COSINE_RANGE = (0.1, 0.25)
 """The absolute cosines with its sender's recent deviations at which an update counts as noise, and as a signal."""
 NOISE_WEIGHT_RATIO = 1.1
-"""A weight counts as above the cap from this multiple of it, since absent workers shift the cap slightly."""
+"""A weight counts as above the cap from this multiple of the cap, since absent workers shift the cap slightly."""
 MAX_UNTESTED_SHARD_WEIGHT = 1.25
 """The default `max_shard_weight`. A higher setting gives noise more weight, and must not exempt it from the test."""
 TRUST_RECOVERY = 0.02
-"""Per round. With instant recovery, a worker could cancel its deviation sums in rounds in which it has no weight."""
+"""The trust that a worker recovers per round. With instant recovery, a worker could cancel its deviation sums in rounds
+in which it has no weight.
+"""
 TRUST_SLACK = 1.2
 """Later rounds start from this multiple of a round's trust, so small penalties do not carry over."""
 MAX_SUPPORTED_RATIO = 1.05
 """A bias that more than f workers share may reach this multiple of the limits. See journal/minorities.md."""
 SUPPORT_WARMUP_ROUND_COUNT = 20
-"""Divided by the round number, this is added to MAX_SUPPORTED_RATIO. A class that a warm start lacks gives its holders
-three times the usual bias, until the model has learned it."""
+"""Divided by the round number, this value is added to MAX_SUPPORTED_RATIO. A class that a warm start lacks gives its
+holders three times the usual bias, until the model has learned it.
+"""
 SUPPORT_WARMUP_RANGE = (0.6, 0.9)
-"""The capped fraction of the f largest weights at which none and all of that is added. With shards that are exempt from
-the cap, attackers could use it to destroy the model in the first rounds."""
+"""The capped fraction of the f largest weights at which none and all of the warm-up term is added. With shards that are
+exempt from the cap, attackers could use the term to destroy the model in the first rounds.
+"""
 FRAGMENTATION_ROUND_RANGE = (60, 100)
 """The rounds over which the support of a fragmented fleet fades in. Earlier, attackers would get the warm-up too."""
 MIN_WEIGHT_FRACTION = 0.02
@@ -50,7 +54,7 @@ MIN_WEIGHT_FRACTION = 0.02
 
 
 class SpectralRule(AggregationRule):
-    """Bounds the bias that any f workers can add to the aggregate, in one round, over a few and over hundreds."""
+    """Bounds the bias that any f workers can add to the aggregate: in one round, over a few, and over hundreds."""
 
     version = 2
     caps_shard_weights = True
@@ -74,7 +78,7 @@ class SpectralRule(AggregationRule):
             trust, coverage, is_minority, is_fragmented = _compute_trust(
                 inputs, clip_factors, projection_factors, filter_state, group_size, max_supported_ratio
             )
-            ceiling = filter_opposition(filter_state, inputs, is_minority, group_size, is_fragmented)
+            ceiling = filter_sign_flips(filter_state, inputs, is_minority, group_size, is_fragmented)
             trust = np.minimum(trust, ceiling)
             factors = clip_factors[:, None] * tensor_factors
             tensor_trust = filter_tensors(filter_state, inputs, factors, coverage, trust, group_size)
@@ -105,8 +109,8 @@ def _find_large_shards(inputs: RuleInputs, max_shard_weight: float) -> NDArray[n
 def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int, max_shard_weight: float) -> Doubles:
     """Returns a factor on this round's trust. Clipped noise has little bias, but ruins the model at a large weight.
 
-    An honest update is long because the model lacks its data, so it repeats the direction of the previous ones.
-    That fails at times, so only shards above the cap are tested.
+    An honest update is long because the model lacks its data, so it repeats the direction of the previous ones. That
+    assumption sometimes fails, so only shards above the cap are tested.
     """
     norms = np.sqrt(inputs.squared_norms.sum(axis=1))
     losses = np.interp(norms / (np.sort(norms)[-group_size - 1] + 1e-100), NOISE_NORM_RANGE, [0, 0.999])
@@ -130,7 +134,7 @@ def compute_coverage(sketches: Doubles, step_fractions: Doubles, trust: Doubles)
 
 
 def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> tuple[Floats, Doubles]:
-    """Returns each sketch minus its expected value, in units of the median distance between the two, and coverage."""
+    """Returns each sketch minus its expected value, in units of the median deviation, and each sketch's coverage."""
     coverage, mean = compute_coverage(sketches, step_fractions, trust)
     deviations = np.outer(coverage.mean() - coverage, mean)
     deviations += sketches
@@ -161,8 +165,8 @@ def _compute_trust(
     # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
     state.decay_deviation_sums()
     trust = np.ones(len(deviations))
-    # The longer sum takes what the test of the shorter one let through. Otherwise a worker could cancel it with
-    # updates that the model receives at a lower weight.
+    # The long sum receives each deviation times the trust from the short sum's test. Otherwise a worker could cancel
+    # its long sum with updates that the model receives at a lower weight.
     totals = np.split(rows[:, :-1], len(DEVIATION_SUM_DECAYS), axis=1)
     is_minority = find_minorities(totals[0], directions, group_size)
     # The model follows a shard above the cap, which changes honest biases too.
@@ -192,7 +196,8 @@ def _compute_trust(
         total[is_sealed] += trust.astype(np.float32)[:, None] * deviations
         filter_rows(total, directions, fragmentation, is_long_sum=total is totals[0])
         if total is totals[-1]:
-            # The sums hardly see a bias that lasts one round or alternates. This leaves out the part that lasts.
+            # The sums hardly detect a bias that lasts one round or alternates. `changes` is the deviation without its
+            # persistent part.
             changes = np.zeros_like(total)
             changes[is_sealed] = trust[:, None] * (deviations - (1 - DEVIATION_SUM_DECAYS[-1]) * total[is_sealed])
             filter_rows(changes, np.zeros_like(directions))

@@ -19,16 +19,24 @@ TENSOR_SUM_DECAY = 0.99
 TENSOR_SUM_FACTOR = 1.1
 """Limit of the norm of a worker's deviation sum in one tensor, as a multiple of the (f + 1)-th largest."""
 NOISE_SUM_FACTOR = 1.6
-"""The same for a worker whose deviations are uncorrelated noise, whose sum exceeds TENSOR_SUM_FACTOR by chance."""
+"""Like TENSOR_SUM_FACTOR, for a worker whose deviations are uncorrelated noise. The sum of such deviations exceeds
+TENSOR_SUM_FACTOR by chance.
+"""
 COSINE_ROUND_COUNT = 10
 """The time constant of the moving average of a deviation's cosine with its sum."""
 MAX_NOISE_COSINE = 4 / np.sqrt(2 * COSINE_ROUND_COUNT * TENSOR_SKETCH_SIZE)
-"""Four standard errors of that average. It needs 2 x COSINE_ROUND_COUNT rounds to tell noise from a weak shift."""
+"""Four standard errors of the moving average of the cosine. The average needs 2 x COSINE_ROUND_COUNT rounds to
+distinguish noise from a weak shift.
+"""
 COSINE_DISTANCE_RANGE = (0.45, 0.6)
-"""Of 1 minus that average, as a multiple of the (f + 1)-th smallest: from no weight in the tensor to all of it."""
+"""The distances at which a worker has none and all of its weight in the tensor, as multiples of the (f + 1)-th
+smallest. A distance is 1 minus the average cosine.
+"""
 MIN_REFERENCE_COSINE = 0.4
 MIN_SINGLE_COSINE = 0.8
-"""In round 2 the average is one cosine. Noise exceeds this with a probability of about 1e-8."""
+"""The cosine below which round 2 has no penalty, since its average is a single cosine. Noise exceeds this value with a
+probability of about 1e-8.
+"""
 VISIBLE_SHARE = 0.18
 """Above this share of a deviation's norm, the group filter sees a tensor, and the limit grows with the share squared.
 A tight limit on large tensors would lose rare classes."""
@@ -39,19 +47,19 @@ _MIN_TRUST = 0.01
 
 
 class TensorState(Protocol):
-    """What `filter_tensors` keeps between rounds. It writes to the arrays, which are contiguous, by worker index."""
+    """The state that `filter_tensors` updates in place. The arrays are contiguous and indexed by worker."""
 
     tensor_sums: Floats
     tensor_cosines: Floats
 
     @property
     def aggregate_count(self) -> int:
-        """The rounds that the arrays have seen."""
+        """The number of rounds that were added to the arrays."""
 
 
 @compile_kernel()
 def _subtract_center(rows: Matrix, coverage: Floats, center: Matrix, squared_sizes: Doubles) -> None:
-    """Turns the sketches, one in each row, into deviations."""
+    """Turns the sketches in `rows` into deviations, and writes their squared norms to `squared_sizes`."""
     for i in range(len(rows)):
         row, mean, share = rows[i], center[i % len(center)], coverage[i // len(center)]
         # The lower bound keeps rounding errors among identical updates from counting as deviations.
@@ -79,7 +87,7 @@ def _add_steps(sums: Matrix, sum_rows: Indices, steps: Matrix, factors: Floats) 
 
 
 def _compute_deviations(sketches: Floats, coverage: Doubles, group_size: int) -> Doubles:
-    """Replaces each sketch by its difference from its expected value, in units of each tensor's scale: the result."""
+    """Replaces each sketch by its deviation, in units of each tensor's scale. Returns those scales."""
     center = compute_trimmed_mean(sketches.reshape(len(sketches), -1), group_size).reshape(sketches.shape[1:])
     squared_sizes = np.empty(sketches.shape[:2])
     _subtract_center(
@@ -133,7 +141,7 @@ def filter_tensors(
     sum_squares *= TENSOR_SUM_DECAY**2
     products *= TENSOR_SUM_DECAY * trust[:, None]
     step_squares *= np.square(trust)[:, None]
-    # Absent workers count toward the limit, so a minority keeps it when one of its members misses a round.
+    # Absent workers count toward the limit, so a minority keeps its limit when one of its members misses a round.
     absent_sums = np.delete(sums, workers, axis=0)
     norms = np.sqrt(np.maximum(sum_squares + 2 * products + step_squares, 0))
     all_norms = np.vstack([norms, np.sqrt(compute_inner_products(absent_sums, absent_sums))])

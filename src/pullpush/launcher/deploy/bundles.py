@@ -25,6 +25,7 @@ from pullpush.config import CLUSTER_FILE_NAME, AuditorSpec, Config, RunSettings,
 from pullpush.errors import ConfigError
 from pullpush.file_versions import EARLIER_MOVE_FILE_NAMES, VERSIONS_FILE_NAME, add_counters
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
+from pullpush.storage.data_origin import RUN_ID_FILE_NAME
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import (
     AUDIT_SECRET_FILE,
@@ -38,18 +39,15 @@ from pullpush.transport.credentials import (
     get_host_identity,
 )
 
-RUN_ID_FILE_NAME = "run.id"
-"""Distinguishes two runs, even with the same initial model. Renewing the certificates does not change it."""
-
 REVISION_FILE_NAME = "revision.json"
 HOST_FILE_NAME = "host.name"
-"""Names a bundle's host, which may still hold the certificate of a server or a worker that has moved."""
+"""Holds the name of a bundle's host. Certificates cannot show it, since a moved server's may remain there."""
 
 BUNDLES_DIRECTORY_NAME = "bundles"
 WORKER_BUNDLES_DIRECTORY_NAME = "worker-bundles"
-"""For the workers of hosts that also run servers."""
+"""The parent directory of the worker bundles of hosts that also run servers."""
 SERVER_BUNDLES_DIRECTORY_NAME = "server-bundles"
-"""For the servers of a host that had only workers at first, since its workers read the copy of its first bundle."""
+"""The parent directory of the server bundles of hosts that first had only workers, who can read their first bundle."""
 
 
 @dataclass(frozen=True)
@@ -63,7 +61,7 @@ class Bundle:
 
     @property
     def is_second(self) -> bool:
-        """Whether this is the further bundle of a host with both roles."""
+        """Whether this is the second bundle of a host with both servers and workers."""
         return self.directory.parent.name != BUNDLES_DIRECTORY_NAME
 
 
@@ -103,7 +101,7 @@ def list_worker_credentials(identities: Iterable[Identity]) -> set[str]:
 
 
 def list_bundles(config: Config) -> list[Bundle]:
-    """Returns the bundles of a cluster file: two for a host with both servers and workers, and one for any other."""
+    """Returns the bundles of a cluster file: two for a host with both servers and workers, and otherwise one."""
     server_names: dict[str, set[str]] = defaultdict(set)
     for server in config.servers.values():
         server_names[server.host] |= list_server_credentials(config, server)
@@ -173,7 +171,7 @@ def write_bundles(config: Config) -> list[Bundle]:
         credentials.mkdir(mode=0o700, parents=True, exist_ok=True)
         for path in credentials.iterdir():
             if path.name not in names and (source / path.name).exists():
-                path.unlink()  # a copy of a file that now belongs to another bundle
+                path.unlink()  # The file now belongs to another bundle.
         for name in names:
             _copy_file(source / name, credentials / name, 0o600)
         files.write_atomically(credentials / HOST_FILE_NAME, [bundle.host.encode()], 0o600)

@@ -36,13 +36,14 @@ from pullpush.file_versions import read_file_versions
 from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
 from pullpush.launcher.auditors import check_auditors, select_rule
-from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, RUN_ID_FILE_NAME, is_bundle_file
+from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, is_bundle_file
 from pullpush.launcher.deploy.revocations import find_revoked_hosts, update_revocation_records
 from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
 from pullpush.launcher.overrides import Overrides, apply_overrides, check_repeated_options
 from pullpush.launcher.topology import plan_servers
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster_changes import count_usable_indices
+from pullpush.storage.data_origin import RUN_ID_FILE_NAME
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
 from pullpush.storage.store import Store
 from pullpush.transport.credentials import AUTHORITY
@@ -53,7 +54,7 @@ _OWNER_FILE_NAME = "cluster-file.name"
 
 @dataclass(frozen=True)
 class ClusterPlan:
-    """The options as given; None where one was left out."""
+    """The options of `pullpush init` as given; None for an omitted option."""
 
     servers: Sequence[str] | None
     workers: Sequence[str] | None
@@ -112,7 +113,7 @@ class ClusterPlan:
         return update_revocation_records(config)
 
     def _resolve_finish_by(self, text: str) -> datetime:
-        """A run that succeeds ends before its deadline, so the same time of day then means that of the next night."""
+        """Parses `--finish-by`. A time of day that equals a finished template's deadline means the next day's."""
         finish_by = parse_finish_by(text, datetime.now(UTC))
         if self.template and is_time_of_day(text) and Config.load(self.template).run.finish_by == finish_by:
             parents = [path.parent for path in _list_link_paths(self.template)]
@@ -130,7 +131,7 @@ class ClusterPlan:
             quorum=self.quorum or document.run.quorum,
             finish_by=finish_by,
             seed=document.run.seed if self.seed is None else self.seed or None,
-            batch_norm_start=self.batch_norm_start,  # A template's `reset` was meant for its own initial model.
+            batch_norm_start=self.batch_norm_start,  # A template's value applied to its own initial model.
         )
         if self.auditors:
             document = replace(document, auditors=self._plan_auditors(self.auditors, document.servers))
@@ -144,7 +145,7 @@ class ClusterPlan:
         return apply_overrides(document, self.overrides or {})
 
     def _plan_auditors(self, host_lists: Sequence[str], servers: Sequence[ServerSpec]) -> tuple[AuditorSpec, ...]:
-        """An auditor's port follows those of its host's servers. The site `all` stands for every shard."""
+        """Returns the auditors, on the ports after their hosts' servers. The site `all` means every shard."""
         last_ports = defaultdict[str, int](lambda: (self.first_port or DEFAULT_FIRST_PORT) - 1)
         for server in servers:
             last_ports[server.host] = max(last_ports[server.host], server.port, server.peer_port or 0)
@@ -194,7 +195,10 @@ class ClusterPlan:
         return ClusterFile(run=RunSettings(rounds=self.rounds), servers=servers, workers=workers)
 
     def _plan_workers(self, host_lists: Sequence[str], earlier: Sequence[WorkerGroup]) -> tuple[WorkerGroup, ...]:
-        """A host of the template keeps its number of workers and its shard sizes, unless `workers_per_host` differs."""
+        """Returns the worker groups.
+
+        A template's host keeps its count and shard sizes, unless `workers_per_host` differs.
+        """
         groups = []
         for site, hosts in _parse_host_lists("--workers", host_lists).items():
             for host in hosts:
@@ -214,7 +218,7 @@ class ClusterPlan:
 
 
 def _list_link_paths(path: Path) -> list[Path]:
-    """Returns `path`, which must exist, and each target in its chain of symbolic links. The run may be beside any."""
+    """Returns `path` and each target in its chain of symbolic links. The run's files may be beside any of them."""
     return [path, *_list_link_paths(path.parent / path.readlink())] if path.is_symlink() else [path]
 
 
@@ -246,7 +250,7 @@ def _check_admitted_workers(config: Config) -> None:
 
 
 def _check_earlier_run_is_absent(config: Config) -> None:
-    """With an earlier run's id, the servers would accept that run's data directories and present its model."""
+    """Raises ConfigError if the credentials are an earlier run's, whose data the servers would then accept."""
     for name in (RUN_ID_FILE_NAME, f"{AUTHORITY}.key"):
         if (config.credentials_directory / name).exists():
             raise ConfigError(

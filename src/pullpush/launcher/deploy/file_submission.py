@@ -1,7 +1,7 @@
-"""Gives the run an edit of the operator's cluster file: at once if it has a leader, and else through the bundles.
+"""Submits an edit of the operator's cluster file: at once if the run has a leader, and otherwise through the bundles.
 
-In the bundles, new addresses count at once. The rest applies when a coordinator gets its bundle, and `status` has the
-cause if the leader then refuses it. A file that lacks an edit from another operator's directory is refused.
+In the bundles, new addresses apply at once. The other edits apply when a coordinator gets its bundle, and `status`
+shows the cause if the leader then refuses them. A file that lacks an edit from another operator's directory is refused.
 """
 
 import asyncio
@@ -50,7 +50,7 @@ from pullpush.transport.credentials import OPERATOR
 from pullpush.transport.known_servers import is_operator_directory, read_authority
 
 _SUBMITTED_FILE_NAME = "versions.submitted"
-"""The versions that a leader may have applied, until `init` knows the outcome. No server reads it."""
+"""Holds the versions that a leader may have applied, until `init` knows the outcome. No server reads this file."""
 _LEADER_TIMEOUT_SECONDS = 20.0
 """How long a failover may take while a majority of the replicas are ready."""
 
@@ -59,7 +59,7 @@ class Submission(NamedTuple):
     """The outcome of `submit_cluster_file`."""
 
     membership: Membership | None = None
-    """The committed one, which has the edit; None if no leader confirmed that."""
+    """The committed membership with the edit, or None if no leader confirmed it."""
     is_edit: bool = False
     """Whether the file differs from its previous version."""
     has_moved_majority: bool = False
@@ -125,7 +125,7 @@ async def _check_fixed_settings(config: Config, source: ReplicaSource) -> None:
 
 
 async def _call_leader(config: Config, transport: Transport, versions: list[FileVersion]) -> Membership | None:
-    """Returns None if no leader confirms. Repeating the call is safe, since the run applies each version once."""
+    """Submits `versions`; None if no leader confirms. Retries are safe, since each version is applied once."""
     write_file_versions(config, versions, _SUBMITTED_FILE_NAME)
     deadline = time.monotonic() + _LEADER_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
@@ -145,7 +145,7 @@ def _store_versions(config: Config, versions: Sequence[FileVersion]) -> None:
 
 
 async def _announce_moves(transport: Transport) -> None:
-    """Tells the servers that still run, in case no server on a new host can reach them first."""
+    """Sends the moves to the servers that still run, in case no server on a new host can reach them."""
 
     async def exchange_list(name: str) -> None:
         with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
@@ -163,7 +163,7 @@ def _check_versions(
     view: ReplicaView | None = None,
     allow_missing_rounds: bool = False,
 ) -> None:
-    """Refuses what a leader would refuse, as far as the newest known membership shows that."""
+    """Raises ConfigError for an edit that a leader would refuse, judging by the newest known membership."""
     if not (head and membership and membership.servers and membership.authority == read_authority(config)):
         return
     try:
@@ -189,7 +189,7 @@ def _find_stored_head(config: Config) -> Record | None:
 
 
 def _read_earlier_versions(config: Config) -> list[FileVersion]:
-    """Returns the recorded versions. Releases up to 0.2.3 kept none, but their last one is in the bundles."""
+    """Returns the recorded versions. Releases up to 0.2.3 kept none, but their last version is in the bundles."""
     if versions := read_file_versions(config):
         # After an interrupted call, the next version supersedes one that the run may have applied.
         submitted = read_file_versions(config, _SUBMITTED_FILE_NAME)
@@ -203,7 +203,7 @@ def _read_earlier_versions(config: Config) -> list[FileVersion]:
         return append_version([], newest.document, newest.servers)
     if not (has_run or _find_stored_head(config)):
         return []
-    # Any replica may have moved, so it counts only with rounds of its own.
+    # Any replica may have moved, so all are marked as moved, and each votes only with its own rounds.
     moved = {name: replace(spec, revision=1, move_count=1) for name, spec in config.servers.items()}
     return append_version([], config.document, moved)
 

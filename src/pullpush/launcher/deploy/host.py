@@ -14,7 +14,6 @@ from pullpush.host_state import list_host_state_directories
 from pullpush.launcher.auditors import AuditorProcesses, check_auditors, create_auditor_process
 from pullpush.launcher.deploy.bundles import (
     HOST_FILE_NAME,
-    RUN_ID_FILE_NAME,
     WORKER_BUNDLES_DIRECTORY_NAME,
     list_auditor_credentials,
     list_bundles,
@@ -37,7 +36,7 @@ from pullpush.launcher.topology import (
 )
 from pullpush.logs import log_event
 from pullpush.server.replica.head_marker import HeadMarker
-from pullpush.storage.data_origin import check_run_id
+from pullpush.storage.data_origin import RUN_ID_FILE_NAME, check_run_id
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
 from pullpush.worker.environment import FALLBACK_DIRECTORY_NAME, select_worker_state_directory
@@ -69,13 +68,13 @@ def select_host(config: Config, host: str | None) -> str:
 
 
 def run_servers(config: Config, host: str | None) -> None:
-    """Returns only by a signal's exception, or raises CrashLoopError if every server of the host keeps failing."""
+    """Runs the host's servers until a signal arrives. Raises CrashLoopError if all of them keep failing."""
     host = select_host(config, host)
     if not (servers := [server for server in config.servers.values() if server.host == host]):
         raise ConfigError(f"{config.path} has no server on {host}")
     for name in set().union(*(list_server_credentials(config, server) for server in servers)):
         get_credentials_path(config, name)
-    with contextlib.suppress(OSError):  # a server reports a name that does not resolve
+    with contextlib.suppress(OSError):  # The server itself reports a name that does not resolve.
         # Debian resolves a machine's own name to 127.0.1.1.
         address = socket.gethostbyname(host)
         is_loopback = address.startswith("127.") and address != host
@@ -94,7 +93,7 @@ def run_servers(config: Config, host: str | None) -> None:
 def run_workers(
     config: Config, host: str | None, command: Sequence[str], policy: ScriptPolicy = DEFAULT_POLICY
 ) -> None:
-    """Returns when every worker has exited, and `WorkerWatch` finds no error in how they did.
+    """Runs the host's workers until all have exited. Raises any error that `WorkerWatch` finds in their exits.
 
     Raises RunFailedError if the run has failed, and CrashLoopError if all workers that remain keep failing.
     """
@@ -115,7 +114,7 @@ def run_workers(
 
 
 def run_auditors(config: Config, host: str | None, command: Sequence[str]) -> None:
-    """Returns after the final round. Raises ConfigError for an auditor's, and CrashLoopError if all keep failing."""
+    """Runs the host's auditors until the run ends. Raises an auditor's ConfigError, or CrashLoopError."""
     host = select_host(config, host)
     check_auditors(config)
     if not (auditors := [auditor for auditor in config.auditors.values() if auditor.host == host]):
@@ -131,7 +130,7 @@ def run_auditors(config: Config, host: str | None, command: Sequence[str]) -> No
 
 
 def stop_host(config: Config, host: str | None) -> list[str]:
-    """Stops the host's `workers`, `auditor` and `server` commands, and returns the names of those that were running."""
+    """Stops the host's `workers`, `auditor` and `server` commands, and returns the names of the stopped commands."""
     references = list_lock_references(config)
     former_hosts = {reference.host for reference in references} - {bundle.host for bundle in list_bundles(config)}
     hosts = former_hosts & {host} if host else former_hosts
@@ -185,10 +184,10 @@ def _hold_command_lock(config: Config, directory: Path, host: str, command_name:
 
 
 def _claim_data_directory(config: Config) -> None:
-    """Copies the bundle's run id into the data directory. Raises ConfigError if that has another one."""
+    """Copies the bundle's run id into the data directory. Raises ConfigError if the directory has another id."""
     source = config.credentials_directory / RUN_ID_FILE_NAME
     path = config.resolve_path(config.run.data_directory, RUN_ID_FILE_NAME)
-    if not source.exists():  # Only `init` writes one.
+    if not source.exists():  # Only `init` writes a run id.
         return
     if not path.exists():
         with contextlib.suppress(OSError):  # Servers must start on a full disk too.
@@ -212,7 +211,7 @@ def _check_ports(server: ServerSpec) -> None:
         try:
             create_listener(address, port).close()
         except OSError as error:
-            if error.errno == errno.EADDRINUSE:  # Not a ConfigError, after which a service manager would give up.
+            if error.errno == errno.EADDRINUSE:  # Not a ConfigError, which a service manager would not retry.
                 raise PullPushError(
                     f"{address}:{port} of {server.name} is in use; if an earlier run's servers have it, end them with "
                     "`pullpush stop` on that run's cluster file"

@@ -11,7 +11,7 @@ _FREE_RANK = -1
 
 
 class HostWorkers:
-    """Starts with the indices that the cluster file lists for `host`, which are none for a spare."""
+    """The processes of `host`. It starts with the indices that the cluster file lists; a spare has none."""
 
     def __init__(self, config: Config, host: str, command: Sequence[str], state_directory: Path) -> None:
         self._config = config
@@ -19,10 +19,10 @@ class HostWorkers:
         self._state_directory = state_directory
         self.processes: dict[int, ManagedProcess] = {}
         self.hosts: dict[int, str] = {}
-        """The name under which each index runs. It differs from `host` on 127.0.0.1."""
+        """The host name under which each index runs. It differs from `host` on 127.0.0.1."""
         listed_indices = get_worker_indices(config).get(host, [])
         spare_count = sum(spare.count for spare in config.document.spares if spare.host == host)
-        # By LOCAL_RANK. No worker moves to another rank, and so to another device, while it runs.
+        # The worker index of each LOCAL_RANK. A running worker never moves to another rank, and so to another device.
         self._local_indices = listed_indices + [_FREE_RANK] * spare_count
         for index in listed_indices:
             if (name := config.worker_hosts[index]) not in config.revoked_hosts and index not in config.revoked_workers:
@@ -33,11 +33,11 @@ class HostWorkers:
         return next(index for index, process in self.processes.items() if process.name == name)
 
     def release_rank(self, index: int) -> None:
-        """Lets another worker use the LOCAL_RANK, and so the device, of one that has been stopped."""
+        """Frees the LOCAL_RANK, and so the device, of the stopped worker `index`."""
         self._local_indices = [_FREE_RANK if other == index else other for other in self._local_indices]
 
     def replace_process(self, index: int, host: str, worker_count: int) -> ManagedProcess:
-        """Stops any process of worker `index`, and returns a new one that is not yet started."""
+        """Stops any process of worker `index`, and returns a new process that is not yet started."""
         if previous := self.processes.get(index):
             stop_processes([previous])
         if index not in self._local_indices:

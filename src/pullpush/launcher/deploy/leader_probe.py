@@ -26,7 +26,7 @@ _RESUMPTION_POLL_SECONDS = 2.0
 
 
 class _RevokedError(RunFailedError):
-    """The run goes on without this worker."""
+    """The leader has refused this worker permanently, but the run continues."""
 
 
 def is_worker_needed(cluster_file: Path, identity: Identity) -> bool:
@@ -48,9 +48,9 @@ class CoordinatorLink:
     def __init__(self, config: Config, identities: Sequence[Identity]) -> None:
         self.is_run_finished = False
         self.is_final_round_given_up = False
-        """Whether `pullpush resume` has given up a final round, which a script may have verified."""
+        """Whether `pullpush resume` has discarded a final round, which a script may have verified."""
         self.failure: str | None = None
-        """The cause of the run's failure, until a leader announces the run without one."""
+        """The cause of the run's failure, until a leader announces the run without a failure."""
         self._final_generation = 0
         self.identities = identities
         self._thread = LoopThread()
@@ -132,7 +132,7 @@ class CoordinatorLink:
             elif self.is_run_finished and reply.generation > self._final_generation:
                 self.is_final_round_given_up = True
                 self.is_run_finished = False
-                log_event("`pullpush resume` has given up the final round, so the run goes on", "info")
+                log_event("`pullpush resume` has discarded the final round, so the run continues", "info")
 
 
 class OverdueMonitor:
@@ -145,12 +145,12 @@ class OverdueMonitor:
         self._unanswered_count = 0
         self._has_previous_head = False
         self._previous_head: Commit | None = None
-        """From the previous check after the deadline; None if no leader answered it."""
+        """The head at the previous check after the deadline; None if no leader answered."""
 
     def poll(self) -> None:
         """Raises an error if two checks after the deadline, OVERDUE_INTERVAL_SECONDS apart, show no commit.
 
-        That is OverdueError if a leader answered both, and UnavailableError if none answered either.
+        The error is OverdueError if a leader answered both checks, and UnavailableError if no leader answered either.
         """
         is_final = self._previous_head is not None and self._previous_head.is_final
         if is_final or not self._begin_check():
@@ -175,7 +175,7 @@ class OverdueMonitor:
             self._has_previous_head = True
             self._previous_head = head
 
-    def is_leader_gone(self) -> bool:
+    def is_leader_absent(self) -> bool:
         """Returns whether no leader has answered two checks, OVERDUE_INTERVAL_SECONDS apart."""
         if self._begin_check():
             with contextlib.suppress(_RevokedError):
@@ -199,7 +199,7 @@ def _read_head_as_any_worker(cluster_file: Path, identities: Sequence[Identity])
 
 
 def _read_head(cluster_file: Path, identity: Identity) -> Commit | None:
-    """Returns None if no leader answers. It does not subscribe, which would compete with a running worker."""
+    """Returns the head, or None if no leader answers. It does not subscribe, which would replace a running worker."""
     try:
         announcement = asyncio.run(_read_announcement(Config.load(cluster_file), identity))
     except RefusedError as error:

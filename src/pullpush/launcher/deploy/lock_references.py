@@ -1,4 +1,4 @@
-"""Files beside the cluster file that lead `stop` to a command's lock after `data_directory` or a host was edited."""
+"""Files beside the cluster file by which `stop` finds a command's lock after `data_directory` or a host was edited."""
 
 import contextlib
 import os
@@ -28,7 +28,7 @@ def publish_lock_reference(config: Config, lock_path: Path) -> Iterator[None]:
     descriptor = None
     with contextlib.suppress(OSError):  # The directory may be read-only or full.
         write_atomically(path, [_encode_reference(config, lock_path.resolve())])
-    with contextlib.suppress(OSError):  # This copy needs no directory, and an update of the bundle cannot delete it.
+    with contextlib.suppress(OSError):  # A second copy in memory, which a bundle update cannot delete.
         if hasattr(os, "memfd_create"):
             descriptor = os.memfd_create(_get_memory_file_name(config))
             os.write(descriptor, _encode_reference(config, lock_path.resolve()))
@@ -43,7 +43,7 @@ def publish_lock_reference(config: Config, lock_path: Path) -> Iterator[None]:
 
 
 def list_lock_references(config: Config) -> list[LockReference]:
-    """Leaves out a reference from another directory or machine, and one whose lock has had another holder since."""
+    """Returns the references, except those from another directory or machine, or whose lock has changed holder."""
     references = []
     for path in (*config.path.parent.glob(f"*.lock{_SUFFIX}"), *_list_memory_files(config)):
         with contextlib.suppress(OSError):
@@ -58,7 +58,7 @@ def list_lock_references(config: Config) -> list[LockReference]:
 
 
 def _get_memory_file_name(config: Config) -> str:
-    """The name has the directory's inode, since another run's bundle can take its path after a rename."""
+    """Returns a name with the directory's inode, since another run's bundle can take the directory's path."""
     return f"pullpush-lock-reference-{config.path.parent.stat().st_ino}"
 
 
@@ -76,7 +76,7 @@ def _list_memory_files(config: Config) -> list[Path]:
 
 
 def _resolve_cluster_file(config: Config) -> Path:
-    """The file may be a symbolic link whose target changes with each update, as in a Kubernetes Secret."""
+    """Resolves only the directory, since the file may be a link whose target changes, as in a Kubernetes Secret."""
     return config.path.parent.resolve() / config.path.name
 
 

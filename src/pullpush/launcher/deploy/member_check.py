@@ -1,4 +1,4 @@
-"""Compares the servers of the operator's cluster file with those that the run counts."""
+"""Compares the servers of the operator's cluster file with the run's committed servers."""
 
 import contextlib
 from collections.abc import Iterator
@@ -43,7 +43,7 @@ def find_member_problems(config: Config, health: ServerHealth) -> Iterator[str]:
 
 
 def _read_voter_urls(config: Config, name: str) -> frozenset[str]:
-    """Returns the peer URLs of the voters that member `name` knows, or none if it does not answer."""
+    """Returns the peer URLs of the voters that member `name` knows, or an empty set if it does not answer."""
     with contextlib.suppress(UnavailableError):
         entries = EtcdGateway(config).list_members(config.servers[name])
         return frozenset(entry["peerURLs"][0] for entry in entries if not entry.get("isLearner"))

@@ -40,7 +40,7 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Manifest, resolve_algorithm
 from pullpush.server.coordinator.placement import choose_slice_count
-from pullpush.server.replica.currency import FORMER_HOSTS_PROBLEM
+from pullpush.server.replica.readiness_proofs import FORMER_HOSTS_PROBLEM
 from pullpush.storage.model_file import load_initial_model
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
@@ -136,7 +136,7 @@ def check_deadline(config: Config, health: ServerHealth, now: datetime) -> Itera
 def check_placement(
     config: Config, revoked: Collection[int] = (), committed: Membership | None = None
 ) -> list[Finding]:
-    """Reports hosts with both roles, and what the loss of one site would stop, which takes three sites to avoid."""
+    """Reports hosts with both roles, and whether losing one site stops the run, an error from three sites up."""
     keeps_quorum = config.run.quorum is None and committed and committed.has_default_quorum
     quorum = committed.quorum if committed and keeps_quorum else config.quorum
     revoked = config.revoked_workers.union(revoked)
@@ -216,7 +216,7 @@ def estimate_replica_bytes(config: Config, layout: Layout, first_round: int, man
     snapshot_count = math.ceil(round_count / snapshot_interval)
     constant_bytes = layout.constant_size + _MANIFEST_BYTES_PER_TENSOR * len(layout.specs) if first_round == 0 else 0
     rule_state = FilterState(np.zeros(0, np.float32), config.worker_count, len(layout.get_specs("parameter")))
-    rule_bytes = 2 * rule_state.values.nbytes  # The head's and the open round's.
+    rule_bytes = 2 * rule_state.values.nbytes  # The states of the head and of the open round.
     return round_count * round_bytes + snapshot_count * snapshot_bytes + constant_bytes + rule_bytes
 
 
@@ -254,7 +254,7 @@ def _group_hosts_by_disk(config: Config, statuses: Mapping[str, ReplicaStatus]) 
     for name, status in statuses.items():
         directory = config.get_data_directory(name)
         with contextlib.suppress(OSError):
-            if math.isclose(shutil.disk_usage(directory).free, status.free_bytes, rel_tol=0.05):  # Else it is a copy.
+            if math.isclose(shutil.disk_usage(directory).free, status.free_bytes, rel_tol=0.05):  # Otherwise a copy.
                 device_hosts[directory.stat().st_dev].add(labels[name])
     for hosts in device_hosts.values():
         if len(hosts) > 1:

@@ -27,9 +27,9 @@ _INDEX_HOSTS_FILE_NAME = "revoked-index-hosts.json"
 
 class _Summary(msgspec.Struct):
     revoked: tuple[int, ...] | None = None
-    """Release 0.1.0 wrote neither this key nor revocation files."""
+    """The revoked indices. Release 0.1.0 wrote neither this key nor revocation files."""
     revoked_hosts: tuple[str, ...] | None = None
-    """Releases up to 0.2.3 did not write it."""
+    """None in the summaries of releases up to 0.2.3."""
     convicted_hosts: tuple[str, ...] = ()
 
 
@@ -136,7 +136,7 @@ def _find_stored_hosts(config: Config, indices: Collection[int], roster: Roster 
     host_lists = [list(roster.first_hosts)] if roster else []
     for parent in (config.credentials_directory, config.path.parent):
         for path in (path for pattern in EARLIER_VERSION_PATTERNS for path in parent.glob(pattern)):
-            with contextlib.suppress(ConfigError):  # A damaged copy is no fact.
+            with contextlib.suppress(ConfigError):  # A damaged copy is ignored.
                 host_lists.append(Config.load(path).worker_hosts)
     for index in indices:
         hosts[index].update(host for listed in host_lists for host in listed[index : index + 1])

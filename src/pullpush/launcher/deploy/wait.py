@@ -29,7 +29,7 @@ def wait_for_run(
             _follow_run(config, client, evaluator, on_commit)
         except RunFailedError:
             with contextlib.suppress(OSError, IntegrityError):
-                client.get_revoked_workers()  # Records them, since a failed run has no summary.json.
+                client.get_revoked_workers()  # Stores the revocations locally, since a failed run has no summary.json.
             raise
         return write_run_outputs(client, cluster_file.parent, {}, evaluator.poll)
 
@@ -42,7 +42,8 @@ def _follow_run(
             monitor.poll()
         records = client.get_committed_records()
         check_initial_model(config, records[0])
-        check_output_files(config.path.parent, records)  # Now, so that a conflict is not reported hours later.
+        # Checked early, so that a conflict is not reported hours later.
+        check_output_files(config.path.parent, records)
         for record in records:
             on_commit(record)
         monitor.on_commit = lambda record: on_commit(record) if record.round > records[-1].round else None

@@ -1,4 +1,4 @@
-"""What `pullpush workers` does about its scripts, given their status and the leader's answers.
+"""Restarts or ends the scripts of `pullpush workers`, according to their statuses and the leader's answers.
 
 After the deadline, the command exits once five to ten minutes have passed without a commit: with code 7 if a leader
 says so, and with 3 if none answers. If the run has ended and the servers are stopped, it ends the scripts that still
@@ -71,11 +71,11 @@ class WorkerWatch:
         if self._is_run_finished():
             return False
         is_needed = is_worker_needed(self._link.config.path, identity)
-        self._reporter.refresh()  # If a spare has taken the index, this host waits in case that one fails.
+        self._reporter.refresh()  # If a spare has taken the index, this host waits in case the spare fails.
         return is_needed and not self._is_unassigned(index)
 
     def poll(self) -> None:
-        """Ends the scripts that hang or can no longer finish. Raises an error once the launcher must give up."""
+        """Ends the scripts that hang or can no longer finish. Raises an error once the launcher must exit."""
         if time.monotonic() < self._polled_at + HEARTBEAT_SECONDS:  # A host may have a thousand status files.
             return
         self._polled_at = time.monotonic()
@@ -87,7 +87,7 @@ class WorkerWatch:
         elif self._link.failure and self._supervisor.is_finished:
             self._link.check_failure()
         elif self._link.failure and self._list_waiting_scripts():
-            if self._overdue_monitor.is_leader_gone():
+            if self._overdue_monitor.is_leader_absent():
                 self._link.check_failure()
         else:
             try:
@@ -126,7 +126,7 @@ class WorkerWatch:
             log_event(f"started {process.name}, which the leader has assigned to this host", "info")
 
     def _is_unassigned(self, index: int) -> bool:
-        """Returns False for an index that the run has yet to add, and until the leader has answered."""
+        """Returns whether the leader assigns `index` to another host. False if the run has yet to add `index`."""
         assignment = self._reporter.assignment
         is_reported = assignment is not None and index < assignment.worker_count
         return is_reported and index not in self._reporter.list_assigned_indices()
@@ -145,7 +145,7 @@ class WorkerWatch:
     def _list_stragglers(self) -> list[ManagedProcess]:
         """Returns the scripts that need the servers for the final model."""
         statuses = self._scripts.read_statuses()
-        # Beside a copy that has the final model, a script in its own code is known to need the servers later.
+        # If another script has the final model, a script that is still in its own code will need the servers later.
         is_any_final = any(status and status.has_final_model for status in statuses.values())
 
         def needs_servers(status: WorkerStatus) -> bool:
@@ -160,7 +160,7 @@ class WorkerWatch:
     def _end_stragglers(self) -> None:
         if self._list_stragglers():
             # The probe can take seconds, in which a script may get the final model.
-            if self._overdue_monitor.is_leader_gone() and (stragglers := self._list_stragglers()):
+            if self._overdue_monitor.is_leader_absent() and (stragglers := self._list_stragglers()):
                 log_event(f"the servers have stopped, so {stragglers[0].name} cannot get the final model; ending it")
                 self._scripts.end_scripts(stragglers)
             return

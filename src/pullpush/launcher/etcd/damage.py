@@ -13,7 +13,7 @@ from pullpush.server.commit_log.interface import decode_head, get_head_id
 
 
 def find_damage(gateway: EtcdGateway, member: ServerSpec) -> str | None:
-    """Returns what is wrong with the head, the head's id or the log's id that `member` serves."""
+    """Describes any damage to the head, the head's id or the log's id that `member` serves, or returns None."""
     bounds = {"key": HEAD_KEY, "range_end": encode_base64(b64decode(HEAD_ID_KEY) + b"\0")}
     values = {entry["key"]: entry.get("value", "") for entry in gateway.call(member, "kv/range", bounds).get("kvs", [])}
     try:

@@ -7,16 +7,17 @@ from pullpush import files
 
 
 class EtcdDirectory:
-    """A directory is provisional from a join or a reset until its member votes in a cluster of full quorum size.
+    """One member's data directory.
 
-    A provisional directory is never resumed: its cluster may be so small that it gets a quorum beside another one.
+    It is provisional from a join or a reset until its member votes in a cluster of full quorum size. A provisional
+    directory is never resumed: its cluster may be so small that it gets a quorum while another cluster has one.
     """
 
     def __init__(self, path: Path) -> None:
         self.path = path
         self.old_path = path.with_name(f"{path.name}.old")
         self.reset_path = path.with_name(f"{path.name}.reset")
-        self._provisional_path = path / "provisional"  # Inside, so that a backup of the directory includes it.
+        self._provisional_path = path / "provisional"  # Inside the directory, so that a backup includes it.
 
     @property
     def has_data(self) -> bool:

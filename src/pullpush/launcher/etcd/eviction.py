@@ -1,4 +1,4 @@
-"""Which of etcd's members have left the run. See journal/bugs/hang-7-stale-etcd-members.md."""
+"""Finds the etcd members that have left the run. See journal/bugs/hang-7-stale-etcd-members.md."""
 
 from collections.abc import Iterable, Sequence
 from typing import Any

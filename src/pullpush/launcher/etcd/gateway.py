@@ -27,7 +27,10 @@ class ClusterIdentity(NamedTuple):
 
 
 class EtcdGateway:
-    """Each call has a connection of its own, since a member's port passes between etcd and its rendezvous server."""
+    """Blocking calls to etcd.
+
+    Each opens a connection, since a port alternates between etcd and the rendezvous server.
+    """
 
     def __init__(self, config: Config, identity: Identity = ETCD_CLIENT) -> None:
         self._context = create_tls_context(config, identity)
@@ -54,7 +57,7 @@ class EtcdGateway:
         return False
 
     def read_cluster_identity(self, member: ServerSpec) -> ClusterIdentity | None:
-        """Returns None unless `member` is a voter with a quorum and an intact log id."""
+        """Returns the cluster of `member`, or None unless it is a voter with a quorum and an intact log id."""
         with contextlib.suppress(UnavailableError, IntegrityError):
             reply = self.call(member, "kv/range", {"key": LOG_ID_KEY})
             return ClusterIdentity(reply["header"]["cluster_id"], decode_log_id(reply))

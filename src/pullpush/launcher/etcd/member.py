@@ -1,9 +1,8 @@
 """Runs one etcd member, which never starts from its disk by its own decision.
 
-A stale data directory is indistinguishable from a current one. So the member rejoins as a learner whenever the others
-have a quorum. Otherwise it waits until every member waits and every replica has the same head.
-See journal/etcd-membership.md.
-Usage: python -m pullpush.launcher.etcd.member CLUSTER_FILE MEMBER_NAME
+A stale data directory is indistinguishable from a current directory. So the member rejoins as a learner whenever the
+others have a quorum. Otherwise it waits until every member waits and every replica has the same head. See
+journal/etcd-membership.md. Usage: python -m pullpush.launcher.etcd.member CLUSTER_FILE MEMBER_NAME
 """
 
 import contextlib
@@ -52,7 +51,6 @@ from pullpush.launcher.etcd.rendezvous import (
 from pullpush.launcher.etcd.start_condition import (
     check_members_agree,
     check_replicas_agree,
-    is_resumed,
     read_replica_view,
 )
 from pullpush.logs import log_event
@@ -99,7 +97,7 @@ class _StartOptions:
 
 @contextlib.contextmanager
 def _start_etcd(command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
-    """Copies etcd's output to standard error. Writing there itself, etcd would die of SIGPIPE if the reader is gone."""
+    """Runs etcd and copies its output to standard error, where a closed reader would kill etcd with SIGPIPE."""
 
     def copy_output() -> None:
         with open(read_descriptor, "rb") as reader:
@@ -246,11 +244,11 @@ class EtcdMember:
         members = self.config.get_servers("etcd")
         states = read_waiting_states(self._gateway, members)
         view = read_replica_view(self.config, self.spec)
-        if not is_resumed(view):
+        if not view.is_resumed:
             check_replicas_agree(view)
         check_members_agree(view, self.config)
         self._check_address()
-        if is_resumed(view):
+        if view.is_resumed:
             return self._reset_if_first(states)
         if unresponsive_names := [member.name for member in members if member.name not in states]:
             raise UnavailableError(
@@ -264,7 +262,7 @@ class EtcdMember:
             send_start(self._gateway, members, states)
 
     def _reset_if_first(self, states: Mapping[str, WaitingState | None]) -> None:
-        """After `pullpush resume`, makes the first of a waiting majority bootstrap a cluster, which the others join."""
+        """After `pullpush resume`, makes the first member of a waiting majority start a cluster for the others."""
         if None in states.values() or len(states) < self.config.get_required_count("etcd"):
             raise UnavailableError("the operator resumed the run, but no majority of members is waiting yet")
         if self.spec.name == min(states):
@@ -296,7 +294,7 @@ class EtcdMember:
             member for member in members if member.get("name") == self.spec.name or url in member["peerURLs"]
         ]
         learners = [member for member in members if member.get("isLearner") and member not in own_entries]
-        for learner in learners:  # Removing a learner affects no quorum, and one that is alive joins again.
+        for learner in learners:  # Removing a learner affects no quorum, and a live learner rejoins.
             now = time.monotonic()
             if now < self._learner_seen_at.setdefault(learner["ID"], now) + _LEARNER_TIMEOUT_SECONDS:
                 raise UnavailableError("another member is still a learner, and etcd allows only one")

@@ -13,7 +13,7 @@ from pullpush.launcher.etcd.directory import EtcdDirectory
 from pullpush.launcher.etcd.eviction import find_unlisted_member
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.rendezvous import WaitingState, read_waiting_states
-from pullpush.launcher.etcd.start_condition import check_replicas_agree, is_resumed, read_replica_view
+from pullpush.launcher.etcd.start_condition import check_replicas_agree, read_replica_view
 from pullpush.launcher.etcd.succession import choose_founder, read_member_views
 from pullpush.logs import log_event
 from pullpush.protocol.log_id import LogId
@@ -45,7 +45,7 @@ def find_quorum_peer(config: Config, member: ServerSpec, gateway: EtcdGateway) -
 
 
 class EtcdMonitor:
-    """Stopping etcd is always safe, so the timeouts here affect only how long a recovery takes."""
+    """Monitors one etcd process. Stopping etcd is always safe, so the timeouts affect only the time to recover."""
 
     def __init__(
         self,
@@ -66,12 +66,12 @@ class EtcdMonitor:
         self._is_learner = is_learner
         self._started_at = time.monotonic()
         self._stalled_at: float | None = None
-        """Since when there is no quorum although every member answers."""
+        """The time since which there has been no quorum although every member answers."""
         self._has_voted = False
         self.is_disk_unusable = False
         """Whether etcd never voted, and it exited with an error or the quorum timeout passed."""
         self.ended_cluster_id: str | None = None
-        """That of this etcd, if `choose_founder` has told this member to replace it."""
+        """The id of this etcd's cluster, if `choose_founder` has told this member to replace that cluster."""
 
     def wait_for_stop_reason(self, process: subprocess.Popen[bytes]) -> str | None:
         """Returns why etcd must be stopped, or None once it has exited."""
@@ -81,7 +81,7 @@ class EtcdMonitor:
             with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
                 self._config = load_known_config(self._config.path, "etcd")
             is_voting = self._gateway.is_voting(self._member)
-            with contextlib.suppress(UnavailableError):  # Among others, etcd refuses to promote a learner that lags.
+            with contextlib.suppress(UnavailableError):  # For example, etcd refuses to promote a lagging learner.
                 if is_voting:
                     self._record_vote()
                 if reason := self._check_voter() if is_voting else self._find_stop_reason():
@@ -120,7 +120,10 @@ class EtcdMonitor:
         return None
 
     def _is_replaced(self, newest_id: LogId) -> bool:
-        """An unregistered cluster awaits its first leader, unless the registered one has regained its quorum."""
+        """Returns whether this etcd's cluster was replaced by `newest_id`.
+
+        An unregistered cluster awaits its first leader, unless the registered cluster has regained its quorum.
+        """
         identity = self._gateway.read_cluster_identity(self._member)
         if identity is None or newest_id.cluster_id in ("", identity.cluster_id):
             return False
@@ -132,7 +135,7 @@ class EtcdMonitor:
     def _find_stop_reason(self) -> str | None:
         if peer := find_quorum_peer(self._config, self._member, self._gateway):
             self._stalled_at = None
-            if self._follow_quorum(peer) or self._gateway.is_voting(self._member):  # A voter obeys only the replicas.
+            if self._follow_quorum(peer) or self._gateway.is_voting(self._member):  # Only the replicas stop a voter.
                 return None
             return f"it is not in the cluster in which {peer.name} has a quorum"
         states = read_waiting_states(self._gateway, list_peers(self._config, self._member))
@@ -142,7 +145,7 @@ class EtcdMonitor:
         return "a voter failed while another member was rejoining" if self.ended_cluster_id else None
 
     def _find_cluster_to_replace(self, states: Mapping[str, WaitingState | None]) -> str | None:
-        """Returns the run's cluster if a silent member rules out a rendezvous, and the others can go on without it."""
+        """Returns the run's cluster id if a silent member prevents a rendezvous and this member must replace it."""
         members = self._config.get_servers("etcd")
         if not self._has_voted or not self._config.get_required_count("etcd") <= len(states) + 1 < len(members):
             return None
@@ -154,7 +157,7 @@ class EtcdMonitor:
     def _follow_quorum(self, peer: ServerSpec) -> bool:
         """Promotes a learner. Returns False if this etcd does not belong to the cluster of `peer`."""
         members = self._gateway.list_members(peer)
-        # etcd answers no client until it has had a quorum, so the id is asked for last.
+        # etcd answers no client until it has had a quorum, so this member's own id is requested last.
         if not any(get_peer_url(self._member) in member["peerURLs"] for member in members):
             return False
         is_overdue = time.monotonic() > self._started_at + QUORUM_TIMEOUT_SECONDS
@@ -168,20 +171,23 @@ class EtcdMonitor:
         return own_entry is not None
 
     def _is_rendezvous_due(self, states: Mapping[str, WaitingState | None]) -> bool:
-        """Raises UnavailableError while the replicas would block a rendezvous: a running etcd may regain its quorum."""
+        """Returns whether to stop etcd for a rendezvous.
+
+        Raises UnavailableError while the replicas would block a rendezvous, since a running etcd may regain its quorum.
+        """
         peers = list_peers(self._config, self._member)
         now = time.monotonic()
         if len(states) < len(peers):
             self._stalled_at = None
             is_starting = not self._has_voted and now < self._started_at + QUORUM_TIMEOUT_SECONDS
-            return not is_starting and is_resumed(read_replica_view(self._config, self._member))
+            return not is_starting and read_replica_view(self._config, self._member).is_resumed
         self._stalled_at = self._stalled_at or now
         is_timed_out = now > self._stalled_at + QUORUM_TIMEOUT_SECONDS
         waiting_count = len([state for state in states.values() if state is not None])
         is_majority_waiting = waiting_count >= self._config.get_required_count("etcd")
         if not is_timed_out and not (is_majority_waiting and now > self._started_at + START_SKEW_SECONDS):
             return False
-        if not is_resumed(view := read_replica_view(self._config, self._member)):
+        if not (view := read_replica_view(self._config, self._member)).is_resumed:
             check_replicas_agree(view)
         self.is_disk_unusable = not self._has_voted and not is_majority_waiting
         return True

@@ -1,6 +1,6 @@
 """How etcd members without a quorum agree on one way to start. journal/etcd-membership.md.
 
-While its etcd is stopped, a member answers on its peer port with a `WaitingState`. A member that finds all of them
+While its etcd is stopped, a member answers on its peer port with a `WaitingState`. A member that finds all members
 waiting sends them the set of states, from which each derives the same plan.
 """
 
@@ -37,9 +37,10 @@ class WaitingState(msgspec.Struct, frozen=True):
 
 
 def choose_resuming_members(states: Mapping[str, WaitingState]) -> list[str]:
-    """Returns the members that start from their disks, or no member if a new cluster must be bootstrapped.
+    """Returns the members that start from their disks, or [] if a new cluster must be bootstrapped.
 
-    They are a minimal majority, so each has to vote for the leader, whose log thus has every entry that one committed.
+    They are a minimal majority, so each has to vote for the leader, whose log thus has every entry that any of them
+    committed.
     """
     majority = len(states) // 2 + 1
     names = sorted(name for name, state in states.items() if state.is_resumable)
@@ -65,7 +66,7 @@ def read_waiting_states(gateway: EtcdGateway, members: Sequence[ServerSpec]) -> 
 
 
 def send_start(gateway: EtcdGateway, members: Sequence[ServerSpec], states: Mapping[str, WaitingState | None]) -> None:
-    """Tells `members` to start. One that misses it keeps waiting, and joins as a learner or takes part in a retry."""
+    """Tells `members` to start. A member that misses the call keeps waiting, and joins as a learner or in a retry."""
 
     def send_states(member: ServerSpec) -> None:
         with contextlib.suppress(UnavailableError):

@@ -14,8 +14,8 @@ from pullpush.transport.client import Transport
 def check_replicas_agree(view: ReplicaView) -> None:
     """Raises UnavailableError, naming a replica, unless every replica is ready and has the same head and revocations.
 
-    Every exposed round is then on every replica, so a commit log that is old or empty hides none of them. A replica
-    that has diverged must answer too, but it cannot become ready without catching up.
+    Every exposed round is then on every replica, so an old or empty commit log hides no round. A replica that has
+    diverged must answer too, but it cannot become ready without catching up.
     """
     if absent_names := view.list_absent():
         raise UnavailableError(f"no answer from {', '.join(absent_names)}; {view.describe_remedy()}")
@@ -47,11 +47,6 @@ def check_members_agree(view: ReplicaView, config: Config) -> None:
     ]
     if not view.replica_sets.has_majority(agreeing):
         raise UnavailableError(f"no majority of the replicas expects the etcd members of {config.path}")
-
-
-def is_resumed(view: ReplicaView) -> bool:
-    """Returns whether the operator has told a majority of the replicas to go on without the others."""
-    return view.has_majority(lambda status: status.is_resumed)
 
 
 def read_replica_view(config: Config, member: ServerSpec, *, is_outage: bool = True) -> ReplicaView:

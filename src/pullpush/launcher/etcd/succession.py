@@ -1,7 +1,8 @@
-"""When a member may replace its own etcd cluster. See journal/bugs/hang-30-failure-during-rejoin.md.
+"""Decides when a member may replace its own etcd cluster. See journal/bugs/hang-30-failure-during-rejoin.md.
 
-While a member rejoins, the cluster has one voter fewer, so one more failure takes its quorum. The voters that still
-run are then in every quorum. So the cluster cannot have gone on without them, and none of them is a replaced host.
+While a member rejoins, the cluster has one voter fewer, so one more failure costs its quorum. Every quorum then
+includes a voter that still runs. So the cluster cannot have continued without those voters, and none of them is a
+replaced host.
 """
 
 import contextlib
@@ -20,11 +21,11 @@ class MemberView(NamedTuple):
     member_id: str
     is_learner: bool
     entries: Sequence[Mapping[str, Any]] = ()
-    """Its member list. A learner serves none."""
+    """The member list, which is empty for a learner."""
 
 
 def read_member_views(gateway: EtcdGateway, members: Collection[ServerSpec]) -> dict[str, MemberView]:
-    """Returns the views of those of `members` whose etcd answers."""
+    """Returns the view of each member of `members` whose etcd answers."""
     views = {}
     for member in members:
         with contextlib.suppress(UnavailableError):
@@ -38,7 +39,7 @@ def read_member_views(gateway: EtcdGateway, members: Collection[ServerSpec]) -> 
 
 
 def choose_founder(views: Mapping[str, MemberView], cluster_id: str) -> str | None:
-    """Returns the member that replaces cluster `cluster_id`, if its running voters are no quorum but are in each."""
+    """Returns the member that replaces cluster `cluster_id` if exactly half of its voters run, or None."""
     views = {name: view for name, view in views.items() if view.cluster_id == cluster_id}
     survivors = {name: view for name, view in views.items() if not view.is_learner}
     if not survivors:
@@ -47,7 +48,8 @@ def choose_founder(views: Mapping[str, MemberView], cluster_id: str) -> str | No
     voter_ids = {entry["ID"] for entry in entries if not entry.get("isLearner")}
     if any(view.entries != entries or view.member_id not in voter_ids for view in survivors.values()):
         return None
-    # A survivor may have acknowledged a promotion without learning of its commit. A learner gets its name before that.
+    # A survivor may have acknowledged a learner's promotion without learning of its commit. A learner has a name before
+    # it is promoted.
     learner_ids = {view.member_id for view in views.values() if view.is_learner}
     if any(entry.get("isLearner") and entry.get("name") and entry["ID"] not in learner_ids for entry in entries):
         return None

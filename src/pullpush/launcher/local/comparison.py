@@ -33,7 +33,7 @@ BASELINE_SETTINGS = {
     "algorithm.download_bits": "32",
     "run.clip_gradients": "false",
 }
-"""With these and the rule `mean`, a round commits the workers' common model unchanged."""
+"""With these settings and the rule `mean`, a round commits the workers' common model unchanged."""
 _MAX_RELATIVE_SPREAD = 0.02
 """The leader measures the spread from float32 norms, so it is not exactly zero for identical updates."""
 
@@ -43,9 +43,9 @@ class ComparedRun(Struct, frozen=True):
 
     output_directory: str
     evaluation: Evaluation | None
-    """Of the final model, with `--evaluator`."""
+    """The final model's evaluation, with `--evaluator`."""
     last_output_line: str
-    """Of worker 0, where a script usually prints its test result."""
+    """The last output line of worker 0, where a script usually prints its test result."""
 
 
 def compare_script(
@@ -92,7 +92,7 @@ def format_comparison(runs: Mapping[str, ComparedRun]) -> str:
 
 
 def _check_synchronized(directory: Path) -> None:
-    """Raises ConfigError if the workers' models differed, so that the run was plain averaging and no baseline."""
+    """Raises ConfigError if the workers' models differed, so that the run is not a synchronized baseline."""
     with Client(directory / CLUSTER_FILE_NAME) as client:
         record, before, after = client.get_records(1, 1)[0], client.get_model(0), client.get_model(1)
         names = [spec.name for spec in client.get_manifest().tensors if spec.kind == "parameter"]

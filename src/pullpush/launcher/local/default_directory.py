@@ -20,7 +20,7 @@ _RUNS_DIRECTORY = Path("runs")
 
 
 def select_default_directory(command_name: str, options: Mapping[str, Any], finish_by: str | None) -> Path:
-    """Returns the directory of the newest run with these options, or the next one if that run has ended."""
+    """Returns the directory of the newest run with these options, or a new directory if that run has ended."""
     name = f"{command_name}-{compute_hash(msgspec.json.encode(options, order='sorted'))[:8]}"
     number = _find_newest_number(name)
     directory = _get_directory(name, number)
@@ -69,7 +69,7 @@ def _check_copies(name: str, directory: Path) -> None:
 
 
 def _find_newest_number(name: str) -> int:
-    """Returns the highest number of a directory that is not a copy, such as a dated backup, of a lower-numbered one."""
+    """Returns the highest directory number, ignoring copies of lower-numbered runs such as dated backups."""
     newest_number = 1
     start_times: set[float] = set()
     for number in _list_numbers(name):

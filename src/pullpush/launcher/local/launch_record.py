@@ -1,4 +1,4 @@
-"""launch.json: the options that define a local run, so that repeating a command resumes it and nothing else does.
+"""launch.json: the options that define a local run, so that only the same command resumes it.
 
 A changed `--initial-model` file is refused. So is a finished run if a `.py` file in its command has changed; imported
 modules and data are not compared.
@@ -19,14 +19,14 @@ from pullpush.storage.data_origin import LAUNCH_FILE_NAME
 
 
 class LaunchRecord(Struct, frozen=True, kw_only=True):
-    """Written before anything else in the output directory."""
+    """The content of launch.json, which is written before anything else in the output directory."""
 
     options: dict[str, Any]
     started_at: float
     finish_by: str | None
     """The option as typed: repeating `--finish-by 8h` must not move the deadline."""
     input_hashes: dict[str, str] = {}
-    """From `compute_input_hashes`, as of the last launch that trained."""
+    """The result of `compute_input_hashes`, as of the last launch that trained."""
     is_export_pending: bool = False
     """Whether a launch has trained since the output files were last written."""
     is_export_final: bool | None = None

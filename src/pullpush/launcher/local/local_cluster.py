@@ -102,7 +102,7 @@ def _are_servers_running(config: Config) -> bool:
 
 
 class LocalCluster:
-    """The servers of a loopback cluster file. Leaving the `with` block stops them; a dead one is not restarted.
+    """The servers of a loopback cluster file. Leaving the `with` block stops them; a dead server is not restarted.
 
     `processes[name]` starts, kills and signals one server. Logs are in `logs/<name>.log` beside the cluster file.
     """
@@ -158,7 +158,7 @@ class LocalCluster:
     def resume(cls, config: Config) -> Self:
         """Reserves a stopped run's ports, and moves the servers whose ports other processes have taken since.
 
-        If those are this run's own servers, none is moved and `start` refuses.
+        If those processes are this run's own servers, no server is moved and `start` raises ConfigError.
         """
         ports = PortReservations()
 

@@ -29,7 +29,7 @@ _PLANNED_KEY_PATTERN = r"run\.(rounds|local_steps|seed)|algorithm\.rule|workers\
 
 @dataclass(frozen=True, kw_only=True)
 class LocalOptions:
-    """The options of `demo` and `run`. Those of `fixed_options` may not change when a run is resumed."""
+    """The options of `demo` and `run`. The values in `fixed_options` may not change when a run is resumed."""
 
     command_name: str
     worker_count: int
@@ -52,7 +52,9 @@ class LocalOptions:
     spare_count: int | None = None
     auditor_count: int | None = None
     default_auditor_count: int = 0
-    """For a new run that has no `auditor_count`. It does not define the run, so one without auditors still resumes."""
+    """The auditors of a new run without `auditor_count`. It is not a fixed option, so a run without auditors still
+    resumes.
+    """
     overrides: Overrides = field(default_factory=dict)
 
     def __post_init__(self) -> None:

@@ -51,11 +51,11 @@ _NEW_RUN_ADVICE = "for a new one, choose another --output-directory"
 
 
 class RunResult(NamedTuple):
-    """Of a run that has exported its model."""
+    """The result of a run that has exported its model."""
 
     summary: dict[str, Any]
     script_error: PullPushError | None
-    """That of a script that exited early, or failed after the final model."""
+    """The error of a script that exited early, or failed after the final model."""
 
 
 class LocalRun:
@@ -117,7 +117,7 @@ class LocalRun:
     ) -> RunResult:
         """Runs until the last round or `finish_by`, writes the output files, and waits for the scripts to exit.
 
-        `processes` is one per worker, or a single one that runs them all. `create_process` gives that of a spare.
+        `processes` has one process per worker, or a single process for all. `create_process` creates a spare's process.
         """
         is_finished = not self._prepare_training()
         if is_finished and self._record.script_outcome != "pending":
@@ -151,7 +151,7 @@ class LocalRun:
                     self._record_head(read_newest_majority_record(list_replica_stores(self.config))[0])
 
     def _prepare_training(self) -> bool:
-        """Returns False if the run finished earlier."""
+        """Records the launch in launch.json. Returns False, and records nothing, if the run finished earlier."""
         if (last_round := find_last_stored_round(self.config)) >= 0:
             print_message(f"Resuming the run in {self.config.path.parent} after round {last_round}")
         if has_stored_final_round(self.config):
@@ -189,7 +189,7 @@ class LocalRun:
         evaluator: EvaluatorProcess,
         extra_summary_fields: dict[str, Any],
     ) -> dict[str, Any]:
-        # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
+        # Only a commit resets the failure counts, since a process may crash at the end of every long round.
         servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
 
         def wait_for_workers(timeout_seconds: float) -> None:
@@ -219,7 +219,7 @@ class LocalRun:
                     workers.check_quorum()
                     auditors.poll(has_trained=bool(monitor.head and monitor.head.round))
             if monitor.is_final:
-                wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings and the last evaluation
+                wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # Waits for their timings and the last evaluation.
             with Client(self.config) as client:
                 head = client.get_head()
                 self._record.check_failure(head)
@@ -240,7 +240,7 @@ class LocalRun:
         return summary
 
     def _check_servers(self, servers: Supervisor, head: Record | None) -> None:
-        """Raises CrashLoopError if too few servers of a role remain. The replicas that count are those of `head`."""
+        """Raises CrashLoopError if too few servers of a role remain. The voting replicas are taken from `head`."""
         crash_loops = servers.get_crash_loops()
         started = self.cluster.config  # An edit of the file starts and stops no process.
         for role in {started.servers[name].role for name in crash_loops}:
@@ -273,7 +273,7 @@ def _check_inputs(config: Config, record: LaunchRecord) -> None:
 
 
 def _check_rounds_are_present(config: Config, record: LaunchRecord) -> None:
-    """Raises ConfigError if the run's rounds are out of reach, as on a disk that is not mounted."""
+    """Raises ConfigError if the run's rounds are missing or outdated, as when a disk is not mounted."""
     directory = config.resolve_path(config.run.data_directory)
     if directory.exists():
         is_missing = record.has_trained and find_last_stored_round(config) < 0
@@ -286,7 +286,7 @@ def _check_rounds_are_present(config: Config, record: LaunchRecord) -> None:
         )
     generation, committed_round = record.head_position or (0, -1)
     stored_record = _find_stored_record(config)
-    stored_generation = stored_record.generation if stored_record else generation  # `pullpush resume` raises it.
+    stored_generation = stored_record.generation if stored_record else generation  # `pullpush resume` increases it.
     last_round = find_last_stored_round(config)
     if (stored_generation, last_round) < (generation, committed_round):
         history = " of the history before `pullpush resume`" if stored_generation < generation else ""

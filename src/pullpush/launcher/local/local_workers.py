@@ -1,4 +1,4 @@
-"""The worker processes of `run` and `demo`, and those that spares start in their place."""
+"""The worker processes of `run` and `demo`, including the processes of spares."""
 
 import math
 from collections.abc import Callable, Sequence
@@ -19,13 +19,16 @@ ProcessFactory = Callable[[int, str], ManagedProcess]
 
 
 def _print_failure(message: str) -> None:
-    """Leaves out the traceback of a worker that the run has refused, which says nothing more than its last line."""
+    """Prints `message`. For a worker that the run has refused, prints only the cause and not the traceback."""
     _, separator, cause = message.rpartition("\n")[2].partition("RunFailedError: ")
     print_message(f"{message.splitlines()[0]}: {cause}" if separator else message)
 
 
 class LocalWorkers:
-    """`processes` is one per worker, or a single one that runs them all, or none if the run has finished."""
+    """Supervises local workers.
+
+    `processes` has one process per worker, one for all, or none if the run has finished.
+    """
 
     def __init__(
         self,
@@ -45,10 +48,10 @@ class LocalWorkers:
             index: processes[0 if is_shared else index].name
             for index in range(config.worker_count if is_shared else len(processes))
         }
-        """The process that runs each index. Workers that an edit has added run outside this launcher."""
+        """The name of the process that runs each index. Workers that an edit has added run outside this launcher."""
         self._empty_shard_names: set[str] = set()
         self.scripts = ScriptMonitor(processes, policy, print_message)
-        # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
+        # Only a commit resets the failure counts, since a script may crash at the end of every long round.
         self.supervisor = Supervisor(
             processes,
             _print_failure,
@@ -70,7 +73,7 @@ class LocalWorkers:
         self._reporter.close()
 
     def poll(self, config: Config, *, is_run_finished: bool) -> None:
-        """Restarts the workers that fail or hang, and starts those of spares. `config` is the newest valid version."""
+        """Restarts failed or hung workers, and starts the spares' workers. `config` is the newest valid version."""
         self._config = config
         self.scripts.kill_hung_scripts(config.run.pause_seconds, is_run_finished=is_run_finished)
         self.supervisor.poll(restart=not is_run_finished)
@@ -78,7 +81,7 @@ class LocalWorkers:
             self._follow_assignment()
 
     def check_quorum(self) -> None:
-        """Raises CrashLoopError if so many workers have ended or keep failing that the others are no quorum."""
+        """Raises CrashLoopError if so many workers have ended or keep failing that the rest cannot reach the quorum."""
         failed_indices = self._list_stopped_indices()
         if not failed_indices or len(self._reporter.hosts) - len(failed_indices) >= self._quorum:
             return
@@ -112,12 +115,12 @@ class LocalWorkers:
                 self.scripts.add_process(process)
                 self.supervisor.add_process(process)
         starting_names = self.scripts.starting_names - self.supervisor.get_crash_loops().keys()
-        if self._shared_name:  # It restarts its workers by itself, and their statuses are mixed.
+        if self._shared_name:  # The shared process restarts its own workers, whose statuses are mixed.
             starting_names.add(self._shared_name)
         self._reporter.starting_indices = [index for index, name in self._names.items() if name in starting_names]
 
     def _check_config_error(self, name: str) -> None:
-        """An empty shard stops only its worker, while the others reach the quorum."""
+        """Raises a worker's ConfigError. An empty shard stops only its worker, while the others reach the quorum."""
         process = self._processes[name]
         if not (status := process.read_status()) or status.has_final_model:
             return  # A failure after the final model must not prevent the export.

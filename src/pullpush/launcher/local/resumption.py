@@ -19,7 +19,7 @@ from pullpush.launcher.local.local_cluster import find_last_stored_round, list_r
 
 
 def check_resumption(config: Config, write_model: ModelWriter) -> None:
-    """Raises ConfigError unless the command still gives round 0. A run that has not trained starts again instead."""
+    """Raises ConfigError unless the command still gives round 0. A run that has not trained is restarted instead."""
     with capture_candidate(config, write_model) as path:
         if compute_initial_hash(path) == _find_round_zero_hash(config):
             return

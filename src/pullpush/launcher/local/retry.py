@@ -1,4 +1,4 @@
-"""Repeating the command of a failed local run is the operator's order to try its round again."""
+"""Clears a local run's failure when its command is repeated, as `pullpush retry` does."""
 
 from pullpush.client import Client
 from pullpush.config import Config

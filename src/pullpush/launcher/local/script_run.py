@@ -23,7 +23,7 @@ def run_script(
     resume: bool,
     extra_environment: Mapping[str, str] | None = None,
 ) -> RunResult:
-    """Runs or resumes the run. Unless `resume`, the command must still give an existing run's round 0."""
+    """Runs or resumes a local run. Unless `resume`, the command must still give an existing run's round 0."""
     environment = {"PULLPUSH_SEED": str(options.seed), **(extra_environment or {})}
 
     def write_model(config: Config) -> None:

@@ -9,7 +9,7 @@ from pullpush.protocol.layout import Layout
 CHANNELS: dict[str, type[Channel]] = {
     "buffers": BufferChannel,
 }
-"""Classes by their name in the manifest's `channels`. A new run has all of them; a stored run keeps its own."""
+"""The channel classes by their name in `Manifest.channels`. A new run has all channels; a stored run keeps its own."""
 
 
 def create_channels(names: Iterable[str], layout: Layout) -> dict[str, Channel]:

@@ -17,15 +17,15 @@ from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.layout import DTYPES, Array
 
 MAX_SUMMARY_ROWS = 64
-"""The median is exact up to this many workers. Beyond it, up to 16 sites send about this many rows in all."""
+"""The median is exact up to this many workers. With more, up to 16 sites send about this many rows in total."""
 _SEGMENT_BYTES = 2**14
 
 
 class BufferChannel(Channel):
-    """Commits each element's lower median, which some worker has sent.
+    """Commits each element's lower median, which is a value that some worker has sent.
 
-    Running statistics get the midpoint of the two middle values instead, among the layer's callers. In a calibration
-    round they are the workers' own moments, and are pooled.
+    Running statistics instead get the midpoint of the two middle values among the layer's callers. In a calibration
+    round the uploads are the workers' own moments, and are pooled.
     """
 
     _plan: StatisticsPlan | None = None
@@ -35,7 +35,7 @@ class BufferChannel(Channel):
         return self.layout.buffer_size
 
     def bind_plan(self, plan: StatisticsPlan) -> "BufferChannel":
-        _ = self._layer_indices  # The copies share the cached values.
+        _ = self._layer_indices  # Fills the cache, which the copies then share.
         bound = copy.copy(self)
         bound._plan = plan
         return bound
@@ -57,16 +57,17 @@ class BufferChannel(Channel):
         return len(range(row_count)[self._get_summary_ranks(contributor_count, site_count)])
 
     def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int, site_count: int) -> Bytes:
-        """An abstention is NaN, which sorts last."""
+        """Returns evenly spaced order statistics of each element. An abstention is NaN, which sorts last."""
         summaries = []
         for values, layer_indices in self._split_runs(rows, segment):
             ranks = self._get_summary_ranks(contributor_count, site_count)
             has_statistics = (layer_indices >= 0).any()
-            # The ranks are not symmetric, and BatchNorm's offsets would accumulate that. A checksum picks the end.
+            # The ranks are not symmetric, and BatchNorm's offsets would accumulate that bias. So a checksum of the rows
+            # decides from which end the ranks count.
             if ranks.step > 1 and has_statistics and rows.sum(dtype=np.uint8) % 2:
                 ranks = slice(-1 - ranks.start, None, -ranks.step)
             if has_statistics and self._plan and any(map(any, self._plan.abstentions)):
-                # Index -1, of the other buffers, selects the padding bit.
+                # The other buffers have layer index -1, which selects the padding bit.
                 masks = np.array([unpack_mask(mask, len(self._layers) + 1) for mask in self._plan.abstentions])
                 values = np.where(masks[:, layer_indices], np.array(np.nan, values.dtype), values)
             summaries.append(_sort_columns(values)[ranks].astype(values.dtype, order="C").view(np.uint8))
@@ -118,7 +119,7 @@ class BufferChannel(Channel):
 
 
 def compute_summary_stride(contributor_count: int, site_count: int) -> int:
-    """Each site shifts the median by up to half a stride, so the stride keeps the sum under an eighth of all."""
+    """Returns the workers per summary row. The sites together shift the median by under an eighth of the rows."""
     return min(math.ceil(contributor_count / MAX_SUMMARY_ROWS), max(contributor_count // (4 * site_count), 1))
 
 

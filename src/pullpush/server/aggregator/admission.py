@@ -43,13 +43,14 @@ class Admission:
             header = msgspec.json.decode(call.request.headers.get(CONTRIBUTION_HEADER, ""), type=ContributionHeader)
             self._service.get_worker_index(call, self._state.revoked)
             await self._state.wait_for_order(lambda: self._is_routed_here(worker, index, header))
-            self._service.get_worker_index(call, self._state.revoked)  # An order may have moved the index meanwhile.
+            # A leader's order may have given the index to another host during the wait.
+            self._service.get_worker_index(call, self._state.revoked)
             uploads = self._check_contribution(worker, index, header, call.request.content_length)
             with self.window.count_upload():
                 receipt = await uploads.receive(worker, index, header, call.request.content, host)
         except RefusedError as error:
             hosts = self._service.roster.hosts
-            # A host must not be able to add refusals to the record of an index that is not its own.
+            # A host must not be able to record refusals for another host's index.
             if hosts[worker] == host if worker < len(hosts) else not call.peer.is_host:
                 self._report_refusal(Refusal(worker, index, header.round, error.reason))
             raise
@@ -69,7 +70,7 @@ class Admission:
                 link.add_refusal(refusal)
 
     def _is_routed_here(self, worker: int, index: int, header: ContributionHeader) -> bool:
-        """Returns False while an order that is still on its way could change the answer to this upload."""
+        """Returns False while a leader's order that is still in transit could change the answer to this upload."""
         uploads = self._state.uploads
         if uploads is None:
             return False

@@ -26,11 +26,11 @@ _logger = logging.getLogger(__name__)
 
 
 class _WriteError(PullPushError):
-    """Distinguishes a failure of the local disk from one of the connection, since both are OSError."""
+    """A failure of the local disk, as distinct from a connection's OSError."""
 
 
 class _CacheFile:
-    """Opened by the first write and closed with the last reference, so clearing the cache interrupts no reader."""
+    """A temporary file that is closed with its last reference, so that clearing the cache interrupts no reader."""
 
     def __init__(self) -> None:
         self.reserved_bytes = 0
@@ -62,9 +62,9 @@ class _Blob:
 
 
 class BlobCache:
-    """Fetches each blob from a replica once. It is cleared as a whole when it is full or idle.
+    """Fetches each blob from a replica once. The whole cache is cleared when it is full or idle.
 
-    The blobs of one joiner can exceed all the uploads that an aggregator holds, so they stay out of its memory.
+    The blobs are on disk, since those of one joining worker can exceed all the uploads that an aggregator holds.
     """
 
     def __init__(self, transport: Transport, site: str) -> None:
@@ -112,7 +112,7 @@ class BlobCache:
             return blob
 
         async def download_unless_refused(replica: str) -> _Blob | None:
-            """A worker can ask for a blob that never existed, which must not count as a failure of the replica."""
+            """Returns None on a refusal. A worker's request for a nonexistent blob is not the replica's failure."""
             try:
                 return await download_from(replica)
             except RefusedError:
@@ -125,6 +125,6 @@ class BlobCache:
         except BaseException:
             if (
                 self._downloads.get(path) is asyncio.current_task()
-            ):  # After `_clear_blobs`, the entry is a later download.
+            ):  # After `_clear_blobs`, the entry may belong to a later download.
                 del self._downloads[path]
             raise

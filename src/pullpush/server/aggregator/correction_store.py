@@ -27,9 +27,9 @@ async def _read_chunks(file: BinaryIO) -> AsyncIterator[Bytes]:
 
 
 class CorrectionStore:
-    """One file for each worker index, as soft state: it is not synced, and only its reader checks the content.
+    """Stores one file per worker index as soft state: it is not fsynced, and only its reader checks the content.
 
-    A file starts with a line that names the host that sent it. The copy of a revoked host is never served.
+    A file's first line names the host that sent it. A copy from a revoked host is never served.
     """
 
     def __init__(self, service: Service, state: AggregatorState) -> None:
@@ -37,7 +37,7 @@ class CorrectionStore:
         self._state = state
         self._directory = service.config.get_data_directory(service.name) / "corrections"
         self._locks = defaultdict[int, asyncio.Lock](asyncio.Lock)
-        """By worker, which therefore holds at most one file and one thread."""
+        """One lock per worker, so that a worker holds at most one open file and one thread."""
         service.add_route(routes.STORE_CORRECTION, self._handle_store)
         service.add_message_route(routes.CORRECTION_ROUND, self._handle_round)
         service.add_route(routes.CORRECTION, self._handle_download)
@@ -51,7 +51,7 @@ class CorrectionStore:
         return self._state.announcement is not None and self._state.announcement.head.is_final
 
     async def _authorize_worker(self, call: Call) -> tuple[int, int]:
-        """Returns the worker's index and the size of a copy, once a leader has said which workers are revoked."""
+        """Returns the worker's index and the size of a copy, once a leader has announced the revoked workers."""
         await self._state.wait_for_order(lambda: self._state.announcement)
         if self._state.announcement is None or self._state.uploads is None:
             raise UnavailableError("no leader has opened a round yet")
@@ -62,7 +62,7 @@ class CorrectionStore:
         return self._directory / f"worker-{worker}"
 
     def _open_copy(self, worker: int) -> BinaryIO:
-        """Returns the file, positioned at the copy."""
+        """Returns the worker's file, positioned after the line with the host."""
         with contextlib.suppress(FileNotFoundError):
             file = self._get_path(worker).open("rb")
             if file.readline(1024).decode(errors="replace").strip() not in self._service.roster.revoked_hosts:

@@ -18,7 +18,7 @@ MAX_REPLICA_READS_PER_WORKER = 2
 
 
 async def _send_from_job(call: Call, job: SliceJob, aggregate: Stream) -> web.StreamResponse:
-    """Sends `aggregate` to a worker until `job` is dropped, so that a slow reader cannot keep the job's memory."""
+    """Sends `aggregate` to a worker, and aborts if `job` is dropped, so that a slow reader cannot pin its memory."""
 
     async def abort_when_cancelled() -> web.StreamResponse:
         await job.cancelled.wait()
@@ -61,7 +61,7 @@ class AggregatorReads:
         if call.request.content_length != job.segment_count:
             raise RefusedError("malformed", f"the body must have a byte for each of {job.segment_count} segments")
         pieces = await job.open_pieces(await call.read_body())
-        await job.wait_for_servers()  # Also for a complete job, so that the members of a group start together.
+        await job.wait_for_servers()  # Also waits if the job is complete, so that a group's members start together.
         return await _send_from_job(call, job, pieces)
 
     async def _handle_committed_blob(self, call: Call) -> Stream | web.StreamResponse:
@@ -71,7 +71,7 @@ class AggregatorReads:
         job = self._state.jobs.get(key) if route is routes.AGGREGATE else None
         if job and job.is_complete:
             return await _send_from_job(call, job, job.open_stored_aggregate())
-        # A replica would wait for a future round, in one of the few reads that all workers of the site share.
+        # A replica would block on a future round, and occupy one of the few reads that the site's workers share.
         if not await self._state.wait_for_order(lambda: self._state.is_committed(key.round)):
             raise RefusedError("not-found", f"{self._service.name} knows of no commit of round {key.round}")
         assert self._state.uploads is not None
@@ -80,7 +80,7 @@ class AggregatorReads:
         async with self._read_slots[worker]:
             try:
                 blob = await self.cache.open_blob(route.get_path(*key))
-            except asyncio.CancelledError:  # The replica has already sent the blob.
+            except asyncio.CancelledError:  # Charges the worker, since the replica has already sent the blob.
                 call.budget.spend("sent bytes", slicing.get_snapshot_size() / slicing.manifest.slice_count)
                 raise
             return await call.send_payload(blob)

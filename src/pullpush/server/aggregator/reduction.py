@@ -36,11 +36,11 @@ class Residuals:
     owner: str
     site_sum: Bytes
     aggregate: Bytes
-    """Only `owner` computes it, and the next round's owner fetches it, so the bytes do not depend on who owns."""
+    """The owner's residual. The next round's owner fetches it, so a change of owner does not alter the aggregate."""
 
 
 class Reduction(ABC):
-    """Each source reduces the contributions that it holds to a site sum; the owner combines the site sums.
+    """Sums one slice. Each source reduces its contributions to a site sum, and the owner combines the site sums.
 
     Both steps work on independent segments, in any thread.
     """
@@ -49,14 +49,14 @@ class Reduction(ABC):
     segment_sizes: list[int]
     """The bytes in each segment of the aggregate."""
     site_sum_size: int
-    """The bytes that the receiver of `plan` gives the owner."""
+    """The size in bytes of the site sum that this aggregator sends to the owner."""
     summing_sources: list[str]
     """The sources whose site sums the owner needs, in summation order."""
     measures_links: bool
     """Whether the site sums of all sources have one size, so that their arrival times compare the site links."""
     parent_residuals: Residuals | None = None
     residuals: Residuals | None = None
-    """None without error feedback. They are complete once the aggregate is."""
+    """This attempt's residuals, or None without error feedback. They are complete once the aggregate is."""
 
     @abstractmethod
     def split_site_sum(self, size: int) -> list[int]:
@@ -89,7 +89,7 @@ def create_reduction(
 
 
 class ChannelReduction(Reduction):
-    """A site sum is the channel's summary rows."""
+    """The reduction of a channel, such as the buffers. A site sum consists of the channel's summary rows."""
 
     measures_links = False
 
@@ -120,7 +120,10 @@ class ChannelReduction(Reduction):
 
 
 class ParameterReduction(Reduction):
-    """A site sum is a weighted sum. Under a coordinate-wise rule there is none: the owner holds every contribution."""
+    """The reduction of a slice of the parameters. A site sum is a weighted sum.
+
+    A coordinate-wise rule has no site sums, since the owner holds every contribution.
+    """
 
     measures_links = True
 
@@ -173,7 +176,7 @@ class ParameterReduction(Reduction):
         return self._encode_segment(total, blocks, self._settings.download_bits, 0)
 
     def order_for_storage(self, segments: list[Bytes]) -> list[Bytes]:
-        """All scales, then all codes."""
+        """Returns the scales of all segments, followed by the codes of all segments."""
         sections = [
             Encoded(segment, _count_values(blocks), self._settings.download_bits).get_sections(slice(0, SEGMENT_BLOCKS))
             for segment, blocks in zip(segments, self._segments, strict=True)
@@ -195,7 +198,7 @@ class ParameterReduction(Reduction):
             target[:] = self._rule.combine_coordinates(rows, self.plan.byzantine_count)
 
     def _encode_segment(self, values: Floats, blocks: slice, bits: int, stage: int) -> Bytes:
-        """`stage` is 0 for the aggregate, and counts the sources from 1."""
+        """Quantizes `values`. `stage` is 0 for the aggregate, and 1 plus the source's index for a site sum."""
         if self.residuals is None:
             seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * blocks.start
             return encode(values, bits, "peak", dither_seed=seed)

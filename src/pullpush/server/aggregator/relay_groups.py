@@ -24,9 +24,9 @@ class _Registration(NamedTuple):
 
 
 def form_groups(hosts: Iterable[WorkerGroup]) -> list[list[int]]:
-    """Returns worker indices. Those of a host stay together, since what they exchange crosses no link.
+    """Returns groups of worker indices. A host's workers stay together, since their exchange crosses no link.
 
-    Only the cluster file counts, so a worker that comes and goes cannot make others change their connections.
+    The groups depend only on the cluster file, so a worker that disconnects cannot make others reconnect.
     """
     site_groups = defaultdict[str, list[list[int]]](list)
     indices = itertools.count()

@@ -15,6 +15,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, PullPushError, RefusedError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import (
+    AggregateSketch,
     AggregatorOrder,
     Announcement,
     ReducePlan,
@@ -41,14 +42,14 @@ from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import read_pieces
 
 MAX_EXCHANGE_COUNT = 15
-"""Concurrent ones in an attempt. With a connection per slice, handshakes can outlast their timeout at every retry."""
+"""The most concurrent exchanges in an attempt. With a connection per slice, handshakes can time out on every retry."""
 _REJECTION_DELAY_SECONDS = 1.0
 
 _logger = logging.getLogger(__name__)
 
 
 class Aggregator(Service):
-    """Keeps no durable state: after a restart, workers send their slices again."""
+    """The aggregator process. It keeps no durable state: after a restart, workers send their slices again."""
 
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
@@ -82,13 +83,14 @@ class Aggregator(Service):
     async def _handle_link(self, call: Call) -> web.WebSocketResponse:
         websocket = await call.accept_websocket()
         uploads = self._state.uploads
-        link = LeaderLink(self._incarnation, [held.receipt for held in uploads.held.values()] if uploads else [])
+        receipts = [held.receipt for held in uploads.held.values()] if uploads else []
+        link = LeaderLink(self._incarnation, receipts, self._state.sketches.values())
 
         async def receive_orders() -> None:
             while (message := await websocket.receive()).type == WSMsgType.BINARY:
                 order = msgspec.msgpack.decode(message.data, type=AggregatorOrder)
-                # A leader from before a resumption can have the higher round. If the other leader is the outdated
-                # one, it steps down, and this one connects again.
+                # Generations are compared, since a leader from before a resumption can have the higher round. If the
+                # other leader is in fact the outdated one, it steps down, and this leader reconnects.
                 generations = [other.announcement.generation for other in self._state.links if other.announcement]
                 if order.announcement.generation < max(generations, default=0):
                     return
@@ -96,7 +98,8 @@ class Aggregator(Service):
                 if self._must_yield_to_other_run(link, order.announcement):
                     return
                 self._apply_order(link, order)
-                # Exchanges take a lock in slice order, so the lowest unfinished slice runs everywhere: no deadlock.
+                # Exchanges take their locks in slice order, so the lowest unfinished slice runs on every aggregator,
+                # which prevents a deadlock.
                 locks = itertools.cycle(asyncio.Lock() for _ in range(MAX_EXCHANGE_COUNT))
                 for plan in order.plans:
                     start_task(self._handle_reduce(link, plan, next(locks)))
@@ -117,7 +120,10 @@ class Aggregator(Service):
         return websocket
 
     def _must_yield_to_other_run(self, link: LeaderLink, announcement: Announcement) -> bool:
-        """A host with an empty disk and its first cluster file starts a second run while it is cut off."""
+        """Returns whether another link's run, with another manifest, is at least as far as `announcement`.
+
+        A host with an empty disk and its first cluster file starts a second run while it is cut off.
+        """
         return any(
             (other.announcement.generation, other.announcement.head.round)
             >= (announcement.generation, announcement.head.round)
@@ -151,7 +157,7 @@ class Aggregator(Service):
             committed = round_number - 1, order.announcement.head.attempt
             state.cancel_jobs([key for key in state.jobs if (key.round, key.attempt) != committed])
             state.uploads.open_round(round_number)
-        # The workers of another leader see no change, and must send their slices again.
+        # A new incarnation makes the workers of any other leader, who see no change, resend their slices.
         if is_resumed or is_other_run or is_failed:
             self._incarnation = secrets.token_hex(4)
             for other in state.links:
@@ -173,10 +179,21 @@ class Aggregator(Service):
             job = self._start_job(plan, exchange_lock)
             await job.wait_for_aggregate()
             link.add_result(ReduceResult(plan.attempt, job.arrival_seconds))
-        except Exception as error:  # Otherwise the leader would wait for the result.
+            if self._algorithm.rule == "audited":
+                await self._report_sketch(JobKey(plan.round, plan.attempt, plan.slice_index), job)
+        except Exception as error:  # Every error is reported, or the leader would wait for the result.
             if not isinstance(error, PullPushError):
                 _logger.exception("cannot reduce slice %d of attempt %s", plan.slice_index, plan.attempt)
             link.add_result(ReduceResult(plan.attempt, error=str(error) or type(error).__name__))
+
+    async def _report_sketch(self, key: JobKey, job: SliceJob) -> None:
+        """Every aggregator that holds the slice reports it, so that the leader gets it after the loss of one site."""
+        state, uploads = self._state, self._state.uploads
+        if uploads and key.slice_index in uploads.slicing.parameter_indices:
+            content = await asyncio.to_thread(uploads.measure_aggregate, key.slice_index, job.list_stored_pieces())
+            sketch = state.sketches[key] = AggregateSketch(*key, content)
+            for link in state.links:
+                link.add_sketch(sketch)
 
     def _start_job(self, plan: ReducePlan, exchange_lock: asyncio.Lock) -> SliceJob:
         state = self._state
@@ -188,7 +205,7 @@ class Aggregator(Service):
         # One earlier attempt stays, so that a deposed leader's plan cannot cancel its successor's.
         earlier = [key for key in state.jobs if (key.round, key.slice_index) == (plan.round, plan.slice_index)]
         state.cancel_jobs(earlier[:-1])
-        # Memory peaks now. A worker that still needs the previous round gets it through the cache.
+        # Memory use peaks here. A worker that still needs the previous round gets it through the blob cache.
         state.cancel_jobs([key for key in state.jobs if key.round < plan.round])
         parent_residuals = state.get_parent_residuals(plan.slice_index)
         reduction = create_reduction(self._algorithm, state.uploads.slicing, plan, payloads, parent_residuals)
@@ -200,13 +217,13 @@ class Aggregator(Service):
         return job
 
     async def _handle_residual(self, call: Call) -> Bytes:
-        """Gives the residual of an aggregate that this aggregator owned to the owner of the next round."""
+        """Serves the residual of an aggregate that this aggregator owned, for the next round's owner."""
         if (residuals := self._state.residuals.get(JobKey(*call.parse_blob()))) is None:
             raise RefusedError("not-found", f"{self.name} has no residual of this attempt")
         return residuals.aggregate
 
     async def _handle_exchange(self, call: Call) -> web.StreamResponse:
-        """Takes another aggregator's site sum, if it has one, and meanwhile answers with the aggregate."""
+        """Receives another aggregator's site sum, if it has one, while streaming the aggregate in the reply."""
         job = await self._state.wait_for_job(JobKey(*call.parse_blob()))
         job.server_count += 1
         segments = read_pieces(call.request.content, job.allocate_site_sum(call.request.content_length or 0))

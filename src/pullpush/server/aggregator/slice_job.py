@@ -22,29 +22,30 @@ from pullpush.transport.streams import Stream, read_pieces
 SERVER_COPY_BYTES_PER_SECOND = 125e6
 """A worker's download of a new aggregate is delayed by the time that the servers' copies would take at this rate."""
 
-_sum_executor = ThreadPoolExecutor(2)  # Apart from the default one, so that combining never queues behind summing.
+# Separate from the default executor, so that combining never queues behind summing.
+_sum_executor = ThreadPoolExecutor(2)
 
 
 class SliceJob:
-    """Starts at once. Each segment of the aggregate can be read as soon as it exists."""
+    """Sums and exchanges one slice, starting on construction. Each segment can be read as soon as it exists."""
 
     def __init__(
         self, name: str, transport: Transport, reduction: Reduction, exchange_lock: asyncio.Lock | None = None
     ) -> None:
         self._exchange_lock = exchange_lock or asyncio.Lock()
-        """Held during the request to the owner, so jobs that share it share one connection."""
+        """Held during the request to the owner, so that jobs with the same lock share one connection."""
         self._name = name
         self._transport = transport
         self._reduction = reduction
         self._plan = reduction.plan
         self.server_count = 0
-        """Aggregators and replicas that fetch the aggregate from here."""
+        """The number of aggregators and replicas that fetch the aggregate from this job."""
         self.arrival_seconds: dict[str, float] = {}
         """On the owner of a slice of the parameters: how long each source's site sum took to arrive."""
         self._started_at = time.monotonic()
         self._segments: list[Bytes] = []
         self._digests: list[bytes] = []
-        """Of the segments that a relay group has asked for so far."""
+        """The hashes of the segments that a relay group has requested so far."""
         self._first_segment_at = 0.0
         self._site_segments = defaultdict[tuple[str, int], asyncio.Future[Bytes]](asyncio.Future)
         self.cancelled = asyncio.Event()
@@ -91,7 +92,7 @@ class SliceJob:
         """Returns each segment's hash, followed by the segment if its byte in `selection` is not zero."""
 
         async def iterate_pieces() -> AsyncIterator[Bytes]:
-            digests = b""  # Those of skipped segments wait for the next piece, which saves a write for each.
+            digests = b""  # Skipped segments' hashes are sent with the next piece, which saves writes.
             for index, is_selected in enumerate(selection):
                 segment = await self._get_segment(index)
                 if index == len(self._digests):
@@ -107,17 +108,21 @@ class SliceJob:
         sizes = itertools.compress(self._reduction.segment_sizes, selection)
         return Stream(sum(sizes) + DIGEST_SIZE * len(selection), iterate_pieces())
 
+    def list_stored_pieces(self) -> list[Bytes]:
+        """Returns views of the complete aggregate that, concatenated, are the payload that replicas store."""
+        return self._reduction.order_for_storage(self._segments)
+
     def open_stored_aggregate(self) -> Stream:
         """Returns the complete aggregate in the order in which replicas store it."""
 
         async def iterate_pieces() -> AsyncIterator[Bytes]:
-            for piece in self._reduction.order_for_storage(self._segments):
+            for piece in self.list_stored_pieces():
                 yield piece
 
         return Stream(sum(self._reduction.segment_sizes), iterate_pieces())
 
     async def add_site_sum(self, source: str, segments: AsyncIterable[Bytes]) -> None:
-        """Gives the owner the site sum of aggregator `source`."""
+        """On the owner, receives the site sum of aggregator `source`."""
         index = 0
         async for segment in segments:
             if not (future := self._site_segments[source, index]).done():
@@ -177,7 +182,7 @@ class SliceJob:
         await gather_all([self.add_site_sum(self._name, self._compute_site_sum()), combine_segments()])
 
     async def _fetch_parent_residual(self) -> None:
-        """Takes it over from the previous owner, if this attempt waits for that one anyway. Otherwise it is zero."""
+        """Fetches the residual from the previous owner if that is a source of this attempt. Otherwise it stays zero."""
         parent = self._reduction.parent_residuals
         if parent and parent.owner != self._name and parent.owner in self._plan.sources:
             path = routes.RESIDUAL.get_path(*parent.attempt_id, self._plan.slice_index)
@@ -190,7 +195,7 @@ def _allocate_segments(sizes: Iterable[int]) -> Iterable[Bytes]:
 
 
 async def _iterate_results(futures: Iterable[asyncio.Future[Bytes]]) -> AsyncIterator[Bytes]:
-    """Starts all `futures` and yields their results in order. If it is cancelled, so are they."""
+    """Starts all `futures` and yields their results in order. Cancels the remaining ones on exit."""
     pending = deque(futures)
     try:
         while pending:

@@ -1,4 +1,4 @@
-"""What an aggregator's request handlers share."""
+"""The state that an aggregator's request handlers share."""
 
 from collections.abc import Callable
 from typing import NamedTuple
@@ -6,6 +6,7 @@ from typing import NamedTuple
 from pullpush.concurrency import Signal
 from pullpush.errors import RefusedError
 from pullpush.protocol.messages import (
+    AggregateSketch,
     Announcement,
 )
 from pullpush.server.aggregator.leader_link import LeaderLink
@@ -35,7 +36,9 @@ class AggregatorState:
         self.links: set[LeaderLink] = set()
         self.jobs: dict[JobKey, SliceJob] = {}
         self.residuals: dict[JobKey, Residuals] = {}
-        """Those of `jobs`, and those of the attempt that committed the open round's parent."""
+        """The residuals of `jobs`, and of the attempt that committed the open round's parent."""
+        self.sketches: dict[JobKey, AggregateSketch] = {}
+        """Kept as long as `residuals`, so that a new leader gets the sketches of the head's aggregate."""
         self.changed = Signal()
 
     @property
@@ -59,17 +62,18 @@ class AggregatorState:
         return self.jobs[key]
 
     def get_parent_residuals(self, slice_index: int) -> Residuals | None:
-        """Every attempt starts from those of the committed one, so a failed attempt changes nothing.
+        """Returns the committed attempt's residuals, so that a failed attempt has no effect on the next.
 
-        A calibration round leaves none, since no rule has judged its updates and no model contains them.
+        A calibration round leaves no residuals, since no rule has judged its updates and no model contains them.
         """
         if self.announcement is None or self.announcement.head.rebased_layers is not None:
             return None
         return self.residuals.get(JobKey(*self.announcement.head.id, slice_index))
 
     def cancel_jobs(self, keys: list[JobKey]) -> None:
-        """Stops and forgets the jobs of `keys`, and the residuals that no later job can use."""
+        """Stops and forgets the jobs of `keys`, and the residuals and sketches that no later round can use."""
         for key in keys:
             self.jobs.pop(key).cancel()
         head_id = self.announcement and self.announcement.head.id
         self.residuals = {key: kept for key, kept in self.residuals.items() if key in self.jobs or key[:2] == head_id}
+        self.sketches = {key: kept for key, kept in self.sketches.items() if key in self.jobs or key[:2] == head_id}

@@ -10,11 +10,11 @@ from typing import NamedTuple
 from pullpush.transport.peer_connection import WorkerAccounts
 
 MIN_QUEUE_LENGTH = 4
-"""Concurrent uploads. With fewer, a rate shows what the workers offered, and not what the aggregator can take."""
+"""The concurrent uploads that a sample needs. With fewer, the rate shows the offered load, not the capacity."""
 WINDOW_FACTOR = 0.9
 """Staggered uploads arrive a little faster than the measured rate, so that an underestimate corrects itself."""
 MIN_BYTES_PER_SECOND = 25e6
-"""Without it, one pause during the uploads of a small model would look like a very slow link."""
+"""A lower bound on the rate, or one pause during a small model's uploads would look like a very slow link."""
 SAMPLE_SECONDS = 0.1
 _SAMPLE_COUNT = 32
 
@@ -25,7 +25,7 @@ class _Sample(NamedTuple):
 
 
 class UploadWindow:
-    """Workers spread their last steps over `get_seconds()`, so that they train instead of waiting in the queue."""
+    """Estimates the upload window, over which workers spread their last steps instead of waiting in the queue."""
 
     def __init__(self) -> None:
         self._samples = deque[_Sample](maxlen=_SAMPLE_COUNT)
@@ -33,7 +33,7 @@ class UploadWindow:
         self._queue_length = 0
         self._round = -1
         self._byte_count = self._previous_byte_count = 0
-        """Of the accepted slices of `_round`, and of the round with uploads before it."""
+        """The bytes accepted in `_round`, and in the last earlier round with uploads."""
 
     @contextlib.contextmanager
     def count_upload(self) -> Iterator[None]:
@@ -45,20 +45,20 @@ class UploadWindow:
             self._queue_length -= 1
 
     def add_slice(self, round_number: int, byte_count: int) -> None:
-        """Takes an accepted slice of the open round."""
+        """Counts the bytes of an accepted slice."""
         if round_number != self._round:
             self._round, self._previous_byte_count, self._byte_count = round_number, self._byte_count, 0
         self._byte_count += byte_count
 
     def get_seconds(self) -> float:
-        """Returns the window for as many bytes as the previous round had: 0 until uploads have queued."""
+        """Returns the window for the previous round's byte count, or 0 if uploads have never queued."""
         return WINDOW_FACTOR * self._previous_byte_count / max(self._rate, MIN_BYTES_PER_SECOND)
 
     def add_sample(self, byte_count: int, seconds: float) -> None:
-        """Takes what arrived while uploads queued.
+        """Records `byte_count` bytes that arrived in `seconds` while uploads were queued.
 
-        The rate is that of the median byte. So neither workers that send slowly on purpose count, nor the burst in
-        which a paused aggregator empties its sockets.
+        The rate is the byte-weighted median of the samples. That excludes workers that send slowly on purpose, and the
+        burst in which a paused aggregator empties its sockets.
         """
         if byte_count:
             self._samples.append(_Sample(byte_count / seconds, byte_count))
@@ -69,7 +69,7 @@ class UploadWindow:
                 remaining_count -= sample.byte_count
 
     async def sample_uploads(self, accounts: WorkerAccounts) -> None:
-        """Never returns."""
+        """Samples the upload rate whenever uploads are queued. Never returns."""
         while True:
             started_at, first_count, first_length = time.monotonic(), accounts.received_byte_count, self._queue_length
             await asyncio.sleep(SAMPLE_SECONDS)

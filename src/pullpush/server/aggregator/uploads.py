@@ -30,7 +30,7 @@ class HeldSlice:
     receipt: Receipt
     payload: Bytes
     allocation: Bytes
-    """`payload` is a prefix of it."""
+    """The reusable buffer of which `payload` is a prefix."""
 
 
 class Uploads:
@@ -45,7 +45,7 @@ class Uploads:
         self.held: dict[tuple[int, int], HeldSlice] = {}
         self._arriving: dict[tuple[int, int], asyncio.Task[HeldSlice]] = {}
         self._free_allocations = defaultdict[int, list[Bytes]](list)
-        """By size. Reuse avoids a page fault per 4 KiB."""
+        """Free buffers by size. Reuse avoids a page fault per 4 KiB."""
         self._max_payload_size = max(slicing.get_payload_size(index, self.bits) for index in slicing.parameter_indices)
         self._tokens = itertools.count(secrets.randbits(62))
 
@@ -60,7 +60,7 @@ class Uploads:
         self.held = {}
 
     def discard(self, tokens: list[int]) -> None:
-        """Drops slices, so that their worker can send others. A running sum may still read them, so no reuse."""
+        """Drops slices so that their workers can resend. Their buffers are not reused, as a sum may be reading them."""
         if tokens:
             self.held = {key: held for key, held in self.held.items() if held.receipt.token not in tokens}
 
@@ -74,7 +74,7 @@ class Uploads:
     async def receive(
         self, worker: int, index: int, header: ContributionHeader, body: StreamReader, host: str = ""
     ) -> Receipt | None:
-        """Reads, checks and holds a slice, in place of any from a former host. Returns None for a repeat."""
+        """Reads, checks and holds a slice, replacing any from the index's former host. Returns None for a repeat."""
         key = worker, index
         if (held := self.held.get(key)) and held.receipt.host == host:
             if held.receipt.header != header:
@@ -113,11 +113,17 @@ class Uploads:
             else:
                 measurements, payload_hash = await asyncio.to_thread(self._inspect_payload, index, payload)
         except BaseException:
-            # The traceback keeps the allocation until a full garbage collection, so each retry would add one.
+            # The traceback keeps the buffer alive until a full garbage collection, so without reuse each retry would
+            # allocate another.
             self._free_allocations[capacity].append(allocation)
             raise
         receipt = Receipt(worker, index, next(self._tokens), header, *measurements, host, payload_hash)
         return HeldSlice(receipt, payload, allocation)
+
+    def measure_aggregate(self, index: int, pieces: list[Bytes]) -> bytes:
+        """Returns `AggregateSketch.tensor_sketches` for the parameter slice `index`, whose payload is in `pieces`."""
+        bits, blocks = self.slicing.manifest.download_bits, self.slicing.block_ranges[index]
+        return self._sketcher.measure(np.concatenate(pieces), bits, blocks)[2].tobytes()
 
     def _inspect_payload(self, index: int, payload: Bytes) -> tuple[tuple[bytes, bytes, bytes], str]:
         return self._measure_payload(index, payload), compute_hash(payload) if self._is_audited else ""

@@ -1,4 +1,4 @@
-"""What one worker may cost an aggregator, which grows with the model. See journal/worker-budget.md."""
+"""The resource limits of one worker at an aggregator, which grow with the model. See journal/worker-budget.md."""
 
 from collections.abc import Mapping
 
@@ -13,7 +13,7 @@ JOIN_REFILL_SECONDS = 60.0
 
 
 def compute_aggregator_limits(slicing: Slicing, upload_bits: int) -> Mapping[Resource, Limit]:
-    """Returns the limits of an aggregator. They cover all slices, since it may be the only one that is left."""
+    """Returns one worker's limits. They cover all slices, since this aggregator may be the only one left."""
     slice_count = len(slicing.indices)
     interval = slicing.manifest.snapshot_interval
     upload_size = sum(

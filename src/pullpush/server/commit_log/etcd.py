@@ -49,7 +49,7 @@ _ReplyCheck = Callable[[dict[str, Any]], object]
 
 
 def _compare_revision(key: str, revision: int) -> dict[str, Any]:
-    """Revision 0 means that the key does not exist."""
+    """Returns a transaction's condition on the revision of `key`. Revision 0 means that the key does not exist."""
     return {"key": key, "target": "MOD", "mod_revision": revision}
 
 
@@ -65,9 +65,9 @@ def _check_revocations(reply: dict[str, Any]) -> None:
 
 
 class EtcdLog(CommitLog):
-    """The epoch is the revision of the leader key, which is attached to the leader's lease."""
+    """The commit log in etcd. The epoch is the revision of the leader key, which is attached to the leader's lease."""
 
-    is_witness = True  # A member with no quorum to catch up from waits for every replica.
+    is_witness = True  # An empty member with no quorum to catch up from waits for every replica.
 
     def __init__(self, transport: Transport, site: str) -> None:
         self._transport = transport
@@ -89,9 +89,9 @@ class EtcdLog(CommitLog):
         return reply | {"member": member.name}
 
     async def _post(self, path: str, body: dict[str, Any], check_reply: _ReplyCheck | None = None) -> dict[str, Any]:
-        """Repeats a slow request on the next member, since etcd holds one for 7 s across an election.
+        """Sends a request, and repeats a slow one on the next member, since etcd holds requests for 7 s in an election.
 
-        Every request here is a read, idempotent, or a compare-and-swap, so repeats are safe.
+        Every request of this class is a read, idempotent, or a compare-and-swap, so repeats are safe.
         """
         members = self._transport.config.get_servers("etcd")
         members.sort(
@@ -130,7 +130,10 @@ class EtcdLog(CommitLog):
         return entry
 
     def _compare_leader(self, epoch: int) -> list[dict[str, Any]]:
-        """Revisions repeat in another cluster, which may receive a request before its reply shows that."""
+        """Returns the conditions that `epoch` leads.
+
+        They include the lease, since another cluster repeats revisions.
+        """
         return [_compare_revision(LEADER_KEY, epoch), {"key": LEADER_KEY, "target": "LEASE", "lease": self._lease_id}]
 
     async def _select_cluster(self) -> None:
@@ -144,11 +147,11 @@ class EtcdLog(CommitLog):
         self.registered_id = decode_log_id(reply)
 
     async def read_witness_head(self, log_id: LogId) -> Record | None:
-        """One member is not enough: with a damaged key it skips swaps, and a cluster of one may have been replaced."""
+        """Reads a majority: a member with a damaged key skips swaps, and a lone member may have been replaced."""
 
         async def read_member(member: ServerSpec) -> Record | None:
             with contextlib.suppress(UnavailableError, IntegrityError):
-                # The id comes first, since it certifies only later reads of the head.
+                # The id is read first, since it certifies only later reads of the head.
                 if decode_log_id(await self._post_to_member(member, "kv/range", {"key": LOG_ID_KEY})) == log_id:
                     return _decode_head_reply(await self._post_to_member(member, "kv/range", {"key": HEAD_KEY}))
             return None
@@ -247,7 +250,8 @@ class EtcdLog(CommitLog):
         return {word[1:] if word.startswith("@") else int(word) for word in words}
 
     async def add_revoked(self, epoch: int, revocations: Set[Revocation]) -> None:
-        # One key, since a transaction has at most 128 operations. A host's name may consist of digits.
+        # All revocations share one key, since a transaction has at most 128 operations. "@" marks a host, whose name
+        # may consist of digits.
         text = ",".join(sorted(f"@{word}" if isinstance(word, str) else str(word) for word in revocations))
         put = {"request_put": {"key": encode_base64(REVOKED_PREFIX + text), "value": encode_base64(text)}}
         reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})

@@ -21,7 +21,7 @@ HEAD_KEY = encode_base64("/pullpush/head")
 HEAD_ID_KEY = encode_base64("/pullpush/head-id")
 LOG_ID_KEY = encode_base64("/pullpush/log-id")
 PREDECESSOR_KEY = encode_base64("/pullpush/predecessor")
-"""The id of the cluster that this one's founder has ended, as a member of each of its quorums."""
+"""Holds the id of the previous cluster, which this cluster's founder ended by leaving every quorum of it."""
 FAILURE_KEY = encode_base64("/pullpush/run-failure")
 REVOKED_PREFIX = "/pullpush/revoked/"
 

@@ -19,7 +19,7 @@ def open_commit_log(service: Service) -> CommitLog:
 
 
 async def watch_log_kind(service: Service, log: CommitLog) -> None:
-    """Raises UnavailableError once the cluster file selects another kind than `log`. Each would elect a leader."""
+    """Raises UnavailableError once the cluster file adds or removes etcd, since two logs would elect two leaders."""
     while bool(service.config.get_servers("etcd")) == isinstance(log, EtcdLog):
         await asyncio.sleep(_POLL_SECONDS)
     raise UnavailableError(f"{service.config.path} has added or removed etcd, so {service.name} must restart")

@@ -16,13 +16,15 @@ from pullpush.protocol.roster import Revocation
 
 LEASE_SECONDS = 2
 _LEASE_SECONDS_PER_WORKER = 0.025
-"""For each worker per core. An announcement wakes them all, and the leader may not run until each has had the core."""
+"""Lease time for each worker per core of the leader's host. An announcement wakes all workers, and the leader may get
+the core only after them.
+"""
 MAX_HEAD_BYTES = 1_500_000
 """etcd refuses a request of more than 1.5 MiB. Only round 0's record, with the tensors' names, can be that large."""
 
 
 class DeposedError(PullPushError):
-    """This coordinator's epoch no longer leads, or the head is not the one that it knows."""
+    """This coordinator's epoch no longer leads, or the head differs from the one that it expects."""
 
 
 def compute_lease_seconds(config: Config, name: str) -> int:
@@ -33,7 +35,7 @@ def compute_lease_seconds(config: Config, name: str) -> int:
 
 
 def get_head_id(record: Record | None) -> str:
-    """Returns what a compare-and-swap compares: empty before round 0."""
+    """Returns the value that a compare-and-swap of the head compares, or "" before round 0."""
     return f"{record.round}:{record.commit.attempt}" if record else ""
 
 
@@ -70,10 +72,12 @@ def decode_failure(content: bytes) -> RunFailure | None:
 
 
 class CommitLog(ABC):
-    """Every operation is linearizable. One that raises UnavailableError may still have taken effect."""
+    """The commit log. Operations are linearizable, and may take effect even if they raise UnavailableError."""
 
     is_witness = False
-    """Whether it can lose writes only while every replica holds every exposed round. See `find_missing_proof`."""
+    """Whether the log's head proves that a replica is up to date. See `find_missing_proof`. That requires a log that
+    can lose writes only while every replica holds every exposed round.
+    """
     cluster_id = ""
     """If set, replies of any other etcd cluster are ignored. `acquire_leadership` sets it."""
     newest_id = NO_LOG_ID
@@ -86,11 +90,14 @@ class CommitLog(ABC):
         return None
 
     async def has_members(self, *, is_majority_enough: bool) -> bool:
-        """Returns whether all etcd members of the cluster file, or most, vote in this log and so serve no other."""
+        """Returns whether all listed etcd members, or a majority if `is_majority_enough`, vote in this cluster."""
         return True
 
     async def has_predecessor(self, log_id: LogId) -> bool:
-        """Returns whether this log's founder has ended the replicas' log: `log_id`, unless that is already this one."""
+        """Returns whether this cluster's founder has ended the cluster of `log_id`, the replicas' current log.
+
+        If `log_id` already names this cluster, any predecessor counts.
+        """
         return False
 
     async def register_id(self, epoch: int, log_id: LogId) -> None:
@@ -99,7 +106,7 @@ class CommitLog(ABC):
 
     @abstractmethod
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
-        """Returns a new epoch, unless another coordinator that is not in `lost` holds the lease."""
+        """Returns a new epoch, or None if another coordinator that is not in `lost` holds the lease."""
 
     @abstractmethod
     async def renew_leadership(self, epoch: int) -> bool:

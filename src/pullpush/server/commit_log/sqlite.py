@@ -38,11 +38,11 @@ CREATE TABLE IF NOT EXISTS revocations AS SELECT worker, ~worker AS complement F
 CREATE TABLE IF NOT EXISTS failure (id INTEGER PRIMARY KEY, content);
 INSERT OR IGNORE INTO log VALUES (0, NULL, {first_epoch}, 0, '', NULL);
 """
-"""Release 0.1.0 wrote to `revoked`, in which damage is undetectable."""
+"""The table `revoked` is from release 0.1.0. `revocations` replaces it, and has a column that reveals damage."""
 _EPOCHS_PER_FILE = 10**9
-"""Each file has its own range of epochs, so that it fences the leader of a damaged one."""
+"""Each file has its own range of epochs, so that a new file fences the leader of a damaged one."""
 _DAMAGE_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
-"""A damaged header or schema gives the first two."""
+"""A damaged header or schema gives SQLITE_ERROR or SQLITE_READONLY."""
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -74,7 +74,7 @@ def _compute_complement(revocation: Revocation) -> int:
 
 
 def _read_revoked(connection: sqlite3.Connection) -> set[Revocation]:
-    """Raises IntegrityError if a row is damaged, since revoking the wrong host cannot be undone."""
+    """Returns the revocations. Raises IntegrityError for a damaged row, since a wrong revocation is permanent."""
     rows = connection.execute("SELECT worker, complement FROM revocations").fetchall()
     revocations = [value.decode(errors="replace") if isinstance(value, bytes) else value for value, _ in rows]
     for revocation, (_, complement) in zip(revocations, rows, strict=True):
@@ -84,10 +84,10 @@ def _read_revoked(connection: sqlite3.Connection) -> set[Revocation]:
 
 
 class SqliteLog(CommitLog):
-    """Each change is one statement, and so one transaction. The lease uses the machine's monotonic clock.
+    """The commit log in SQLite. Each change is one statement. The lease uses the machine's monotonic clock.
 
-    A damaged file stays as it is. Whoever finds the damage creates its successor, `<path>.1`, `<path>.2` and so on, to
-    which every process then moves. The next leader restores the head from the replicas.
+    A damaged file is left unchanged. The process that finds the damage creates its successor, `<path>.1`, `<path>.2`
+    and so on, to which every process then moves. The next leader restores the head from the replicas.
     """
 
     def __init__(self, path: Path) -> None:
@@ -123,7 +123,7 @@ class SqliteLog(CommitLog):
                         raise
                     _logger.warning("replacing the damaged %s: %s", self._get_file_path(self._file_index), error)
                     check_pinned_paths()
-                    # Closing a descriptor of a file that is in use would drop this process's locks on it.
+                    # Never opens an existing file, since closing that descriptor would drop this process's locks on it.
                     with contextlib.suppress(FileExistsError):
                         self._get_file_path(self._file_index + 1).touch(exist_ok=False)
                     return query(self._open_newest_file())

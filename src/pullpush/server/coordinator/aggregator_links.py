@@ -1,4 +1,4 @@
-"""The leader's connections to the aggregators. They are also its failure detector."""
+"""The leader's connections to the aggregators, which also detect an aggregator's failure."""
 
 import asyncio
 import contextlib
@@ -18,7 +18,7 @@ from pullpush.server.coordinator.host_loss import wait_for_host_loss
 from pullpush.server.coordinator.term import Term
 
 SILENCE_TIMEOUT_SECONDS = 2.0
-"""For an aggregator whose host still answers."""
+"""Closes the link to an aggregator that sends no report for this long, even if its host accepts connections."""
 _REPORT_DUE_SECONDS = HEARTBEAT_SECONDS + 0.05
 
 _logger = logging.getLogger(__name__)
@@ -40,9 +40,9 @@ class AggregatorLinks:
         self._on_live_change = on_live_change
         self.live: dict[str, str] = {}
         self.avoided: dict[str, str] = {}
-        """By name: why a server that answers is not used."""
+        """The reason, by server name, why a reachable server is not used."""
         self.lost_hosts: Set[str] = set()
-        """Those that were lost when the term began, so that it need not wait for their aggregators."""
+        """The hosts that were lost when the term began. The leader does not wait for their aggregators."""
         self._version = 0
         self._discarded_tokens: dict[str, list[int]] = {}
         self._plans: dict[str, list[ReducePlan]] = {}
@@ -62,7 +62,7 @@ class AggregatorLinks:
     def send_plans(
         self, orders: Iterable[tuple[str, ReducePlan]], on_result: Callable[[str, ReduceResult], None]
     ) -> None:
-        """Sends each plan to its aggregator, in place of any unsent ones. `on_result` gets every later result."""
+        """Sends each plan to its aggregator, replacing any unsent plans. `on_result` gets every later result."""
         self._on_result = on_result
         self._plans = {}
         for name, plan in orders:
@@ -76,17 +76,17 @@ class AggregatorLinks:
         self._changed.notify()
 
     def exclude_aggregator(self, name: str, seconds: float) -> None:
-        """Drops a link for a while. When it returns, the aggregator reports afresh what it holds."""
+        """Closes the link to `name` for `seconds`. After reconnecting, the aggregator reports all its slices again."""
         self._excluded_until[name] = time.monotonic() + seconds
         self._changed.notify()
 
     def set_avoided(self, reasons: dict[str, str]) -> None:
-        """Sets `avoided`. The link to an aggregator stays closed while it is among them, as if it were lost."""
+        """Sets `avoided`. The link to an avoided aggregator stays closed, as if the aggregator were lost."""
         self.avoided = reasons
         self._changed.notify()
 
     def is_complete(self) -> bool:
-        """Returns whether every aggregator that can be expected is live."""
+        """Returns whether every aggregator is live, avoided or on a lost host."""
         return all(
             server.name in self.live or server.name in self.avoided or server.host in self.lost_hosts
             for server in self._term.config.get_servers("aggregator")
@@ -105,10 +105,10 @@ class AggregatorLinks:
         transport = self._term.service.transport
         address, spec = self._find_address(name), self._term.config.servers.get(name)
         async with transport.subscribe(name, routes.LINK.get_path()) as websocket:
-            heard_at = time.monotonic()
+            received_at = time.monotonic()
 
             async def wait_for_move() -> None:
-                """The former process may live on, but workers and replicas use the new address."""
+                """Returns once the aggregator has moved, even if the process at the old address still runs."""
                 while self._find_address(name) == address:
                     await transport.known_servers.changed.wait()
 
@@ -117,7 +117,7 @@ class AggregatorLinks:
 
             async def wait_for_loss() -> None:
                 assert spec is not None
-                await wait_for_host_loss(spec, self._term.service.spec.host, lambda: heard_at + _REPORT_DUE_SECONDS)
+                await wait_for_host_loss(spec, self._term.service.spec.host, lambda: received_at + _REPORT_DUE_SECONDS)
 
             async def send_orders() -> None:
                 manifest: Manifest | None = self._term.run.slicing.manifest
@@ -141,9 +141,9 @@ class AggregatorLinks:
                         await self._changed.wait()
 
             async def receive_reports() -> None:
-                nonlocal heard_at
+                nonlocal received_at
                 while (message := await websocket.receive(SILENCE_TIMEOUT_SECONDS)).type == WSMsgType.BINARY:
-                    heard_at = time.monotonic()
+                    received_at = time.monotonic()
                     report = msgspec.msgpack.decode(message.data, type=AggregatorReport)
                     if self.live.get(name) != report.incarnation:
                         self.live[name] = report.incarnation

@@ -47,7 +47,7 @@ def compute_config_hash(config: Config) -> str:
 
 
 class Attempt:
-    """An immutable sealed set with its weights. If anything in it is lost, the leader makes a new attempt.
+    """An immutable set of sealed contributions, with their weights. If a slice is lost, a new attempt replaces it.
 
     The constructor raises RunFailedError if the workers' inputs do not suit the model's BatchNorm layers.
     """
@@ -114,14 +114,14 @@ class Attempt:
         self._weights = self.rule_result.weights[has_weight]
 
     def _run_rule(self, inputs: RuleInputs, state: Bytes | SealedAudits) -> RuleResult | None:
-        """A calibration round applies no update, so it has no result."""
+        """Returns the rule's result, or None in a calibration round, which applies no update."""
         if isinstance(state, SealedAudits):
             self.audited = state.weigh_round(inputs, is_calibration=self._votes.is_calibration)
             return self.audited.result
         return None if self._votes.is_calibration else self._rule.compute_weights(inputs, state.view(np.float32))
 
     def create_rule_state(self, parent: RuleState, generation: int) -> RuleState:
-        """Returns the state to store with this attempt. Call it only once, since it rounds the rule's sums."""
+        """Returns the rule's state to store with this attempt. Call it only once, since it rounds the rule's sums."""
 
         def list_sums(state: Bytes) -> list[Floats]:
             return history.list_sums(state) if self.audited else self._rule.list_sums(state.view(np.float32))
@@ -136,7 +136,7 @@ class Attempt:
 
     @cached_property
     def reduce_orders(self) -> list[tuple[str, ReducePlan]]:
-        """The order for every aggregator that sums, owns or serves a slice."""
+        """The name and the plan of every aggregator that sums, owns or serves a slice."""
         orders = []
         for index in self._slicing.indices:
             owner = self.placement.owners[index]
@@ -163,7 +163,7 @@ class Attempt:
         return orders
 
     def plan_preparation(self, replica: str) -> PrepareRequest:
-        """Returns the order for one replica."""
+        """Returns the prepare request for `replica`."""
         site = self._config.servers[replica].site if replica in self._config.servers else ""
         return PrepareRequest(
             parent=self._parent,

@@ -28,9 +28,9 @@ _NO_REPORT = BatchNormReport()
 
 
 class BatchNormVotes:
-    """The reports of one sealed set, by worker. Every decision needs more than 2f of them, so most are honest.
+    """The BatchNorm reports of one attempt, by worker. Every decision needs more than 2f, so that most are honest.
 
-    Unless `has_trained`, the constructor raises RunFailedError if the first layer's inputs cannot be trained on.
+    Unless `has_trained`, the constructor raises RunFailedError if the first layer's inputs are unfit for training.
     """
 
     def __init__(
@@ -51,7 +51,7 @@ class BatchNormVotes:
         is_calibrated = self._get_callers(list(reports), is_calibration=True).sum(axis=0) >= self._min_count
         is_calibrated &= self._is_unmeasured
         self.is_calibration = bool(is_calibrated.any())
-        """Whether the round commits the rebase in place of the workers' updates."""
+        """Whether this is a calibration round, which commits a rebase of the layers instead of the workers' updates."""
         self._must_reset = self._check_inputs(has_trained)
         self._is_rebased = is_calibrated & (not self._must_reset)
         step_counts = [report.calibration_step_count for report in self._reports.values() if report.is_calibration]
@@ -76,22 +76,25 @@ class BatchNormVotes:
     def position_schedule(self, paced_round: int, run: RunSettings) -> int:
         """Returns the commit's `schedule_round`, which a calibration round does not advance.
 
-        The run keeps to `rounds * local_steps` steps. If the calibrations have taken whole rounds' steps, it skips
-        as many positions before its last, which train the least. The workers take the rest from the last round.
+        The run has at most `rounds * local_steps` steps. For each whole round of steps that calibrations have used, the
+        schedule skips one position just before its last, where a round trains the least. The workers subtract the
+        remaining steps from the last round.
         """
         schedule_round = paced_round - self.is_calibration
         skipped_count = self._undone_step_count // run.local_steps
         return run.rounds - 1 if 0 < run.rounds - 1 - schedule_round <= skipped_count else schedule_round
 
     def plan_statistics(self, contributors: Sequence[int], site_count: int) -> StatisticsPlan:
-        """Returns a plan with the abstentions of all `contributors`.
+        """Returns the plan for aggregating the buffers. A contributor abstains from the layers that it never called.
 
-        A layer with too few callers gets the median of all rows, which is the committed value that the others return.
+        A layer with too few callers gets the median of all rows. That median is the committed value, which the other
+        contributors upload unchanged.
         """
         callers = self._get_callers(contributors, self.is_calibration)
         counts = callers.sum(axis=0)
         is_measured = counts >= self._min_count
-        # Each site's summary shifts the median by up to half a stride, and it must stay among the honest callers.
+        # Each site's summary shifts the median by up to half a stride, and the median must stay within the honest
+        # values.
         margin = int(counts.min(where=is_measured, initial=len(contributors))) - 2 * self._byzantine_count
         stride = min(compute_summary_stride(len(contributors), site_count), max(margin // site_count, 1))
         return StatisticsPlan(
@@ -102,7 +105,7 @@ class BatchNormVotes:
         )
 
     def create_next_state(self, contributors: Sequence[int]) -> BatchNormState | None:
-        """Returns the state to commit."""
+        """Returns the BatchNorm state to commit."""
         is_measured = self._get_callers(contributors, self.is_calibration).sum(axis=0) >= self._min_count
         if not is_measured.any():
             return self._parent
@@ -119,9 +122,10 @@ class BatchNormVotes:
         )
 
     def _check_inputs(self, has_trained: bool) -> bool:
-        """Returns whether layers that are unfrozen in the course of the run do not fit, and so start like new ones.
+        """Checks the first layers' inputs. Returns whether the layers must be reset; before training, raises instead.
 
-        That is what plain BatchNorm does, and a refusal would lose the training so far.
+        A pretrained layer that is unfrozen during the run is reset if its buffers do not fit its inputs. Plain
+        BatchNorm behaves that way too, and failing the run would lose the training so far.
         """
         for index, is_pretrained, means, deviations in self._list_samples():
             name = self._layers[index].name
@@ -144,7 +148,10 @@ class BatchNormVotes:
         return False
 
     def _list_samples(self) -> Iterator[tuple[int, bool, Doubles, Doubles]]:
-        """Yields each first layer that enough workers name, whether it is pretrained, and [worker, channel] arrays."""
+        """Yields (index, is_pretrained, means, deviations) for each first layer that more than 2f workers report.
+
+        The arrays have the shape [worker, channel].
+        """
         groups = defaultdict[tuple[int, bool, int], list[bytes]](list)
         for report in self._reports.values():
             if (sample := report.first_layer) and sample.layer in self._state.unmeasured_layers:
@@ -156,7 +163,7 @@ class BatchNormVotes:
                 yield index, is_pretrained, means, deviations
 
     def _get_callers(self, workers: Sequence[int], is_calibration: bool) -> NDArray[np.bool_]:
-        """Returns [worker, layer]. A report of the other kind of round has other values in its buffers."""
+        """Returns [worker, layer]: whether the worker called the layer, in a report with the given `is_calibration`."""
         reports = [self._reports[worker] for worker in workers]
         masks = [report.callers if report.is_calibration == is_calibration else b"" for report in reports]
         return np.array([unpack_mask(mask, len(self._layers)) for mask in masks], np.bool_)

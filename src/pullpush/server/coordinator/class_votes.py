@@ -20,17 +20,22 @@ def _list_claims(classes: ClassList) -> Iterator[_Claim]:
     yield None, (classes.digest,)
 
 
-def _describe_conflict(classes: ClassList, claim: _Claim, rival: tuple[Hashable, ...], opponent_count: int) -> str:
+def _describe_conflict(
+    classes: ClassList, claim: _Claim, other_values: tuple[Hashable, ...], opponent_count: int
+) -> str:
     key, values = claim
     if key is None:
         return f"its {classes.count} classes are not exactly those of {opponent_count} other workers"
-    own, other = (", ".join(map(ascii, meaning[:4])) for meaning in (values, rival))
+    own, other = (", ".join(map(ascii, meaning[:4])) for meaning in (values, other_values))
     subject = f"label index {key} is the class" if isinstance(key, int) else f"the class {key!a} has the label index"
     return f"{subject} {own}, but {opponent_count} other workers disagree, most often with {other}"
 
 
 class ClassVotes:
-    """The class lists of the connected workers. A shard may lack classes if the others keep their indices."""
+    """The class lists of the connected workers.
+
+    A shard may lack classes if its remaining classes keep their indices.
+    """
 
     def __init__(self) -> None:
         self._lists: dict[int, ClassList] = {}
@@ -57,10 +62,10 @@ class ClassVotes:
                     del self._counts[key]
 
     def judge_new_list(self, worker: int, byzantine_count: int) -> str | None:
-        """Returns the first claim that more than f workers, and at least half of its voters, contradict.
+        """Describes the first claim of `worker` that more than f workers, and at least half of the voters, contradict.
 
-        Call it after a commit, when a quorum has voted. It judges each list once. An incomplete list must be equal to
-        the others, since its differences may be in the entries that it leaves out.
+        Call it after a commit, when a quorum has voted. Each list is judged once. A truncated list must equal the other
+        lists, since it may differ in the entries that it omits.
         """
         if worker not in self._unjudged:
             return None
@@ -70,6 +75,6 @@ class ClassVotes:
             counts = self._counts[key]
             opponent_count = counts.total() - counts[values]
             if opponent_count >= max(byzantine_count + 1, counts[values]) and not (key is None and classes.is_complete):
-                rival = next(other for other, _ in counts.most_common(2) if other != values)
-                return _describe_conflict(classes, (key, values), rival, opponent_count)
+                other_values = next(other for other, _ in counts.most_common(2) if other != values)
+                return _describe_conflict(classes, (key, values), other_values, opponent_count)
         return None

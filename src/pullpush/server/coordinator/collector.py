@@ -25,18 +25,18 @@ from pullpush.server.coordinator.term import Term
 LINK_TIMEOUT_SECONDS = 0.7
 """How long a new leader waits for all aggregators before it places the slices on those that answered."""
 MAX_WAIT_SECONDS = 1.0
-"""Between two checks of the open round, so that a changed cluster file is noticed."""
+"""The longest interval between two checks of the open round, so that a changed cluster file is noticed."""
 
 
 class Announcer(Protocol):
     """Sends the current announcement."""
 
     def __call__(self, workers: Iterable[int] | None = None) -> None:
-        """Sends it to `workers`, or to all."""
+        """Sends the current announcement to `workers`, or to all workers if None."""
 
 
 class Collector:
-    """`announce_to_workers` is called whenever the result of `get_announcement` has changed."""
+    """Collects the contributions to the open round. Calls `announce_to_workers` whenever the announcement changes."""
 
     def __init__(self, term: Term, subscribed: Set[int], announce_to_workers: Announcer) -> None:
         self._term = term
@@ -72,7 +72,7 @@ class Collector:
         )
         self.state.set_hosts(self.hosts, time.monotonic())
         self.abandoned_count = 0
-        """Of this round's attempts."""
+        """The number of this round's attempts that were abandoned."""
         self.opened_at = time.monotonic()
         self.sealed_at = self.opened_at
         self.wait_reason = "opening the round"
@@ -83,7 +83,7 @@ class Collector:
         """Places the first round's slices, once the aggregators have had time to answer."""
         await self.changed.wait_until(self.links.is_complete, LINK_TIMEOUT_SECONDS)
         self._is_placing = True
-        # Their connections stay open for seconds, and would hold this round until its deadline.
+        # The connections of a lost site's workers stay open for seconds, and would delay this round until its deadline.
         self.fleet.missing |= find_lost_workers(self._term.config, self.links.lost_hosts)
         self.update_placement()
 
@@ -118,7 +118,7 @@ class Collector:
             await self.changed.wait(min(decision.wait_seconds or MAX_WAIT_SECONDS, MAX_WAIT_SECONDS))
 
     def get_announcement(self, worker: int | None = None) -> Announcement:
-        """Returns the announcement as of now, for a worker or else for an aggregator."""
+        """Returns the current announcement for `worker`, or for an aggregator if `worker` is None."""
         run = self._term.run
         deadline_at = self.state.deadline_at
         sites = self.state.config.worker_sites
@@ -138,7 +138,7 @@ class Collector:
             failure=self.failure,
             has_other_schedule=worker in self._outvoted_workers,
             site=sites[worker] if worker is not None and worker < len(sites) else None,
-            audit=self.audits.get_order(worker) if self.audits and worker is not None else None,
+            audit=self.audits.reveal_order(worker) if self.audits and worker is not None else None,
         )
 
     def send_announcement(self) -> None:
@@ -158,7 +158,7 @@ class Collector:
         self.send_announcement()
 
     def update_placement(self) -> None:
-        """Places the slices on the live aggregators, and announces that."""
+        """Places the slices on the live aggregators, and announces the placement."""
         term = self._term
         self.state.config = self._placement_config = term.config
         if self._is_placing:
@@ -179,14 +179,15 @@ class Collector:
         self.send_announcement()
 
     def add_worker_report(self, worker: int, report: WorkerReport) -> None:
-        """Takes a worker's report."""
+        """Records a worker's report."""
         if report.kind == "unreachable":
             if report.aggregator in self.links.live:
                 self._reachability.add_report(report.aggregator, worker, time.monotonic())
             return
         if report.kind == "forked":
             self.state.refusals[worker] = "forked"
-            self.state.forked_workers.add(worker)  # The refusal of a repeated upload replaces that reason.
+            # Kept separately, since the refusal of a repeated upload overwrites the entry in `refusals`.
+            self.state.forked_workers.add(worker)
             self.changed.notify()
             return
         self.fleet.add_report(worker, report, self.state.number)
@@ -199,7 +200,7 @@ class Collector:
         self.changed.notify()
 
     def _announce_discards(self) -> None:
-        """Limits the rate, since a hostile worker can cause any number of discards."""
+        """Announces discarded slices at a limited rate, since a hostile worker can cause any number of discards."""
         if self.state.has_changed_discards and time.monotonic() > self._discards_announced_at + MAX_WAIT_SECONDS:
             self.state.has_changed_discards = False
             self._discards_announced_at = time.monotonic()
@@ -218,13 +219,16 @@ class Collector:
     def _add_report(self, aggregator: str, report: AggregatorReport) -> None:
         now = time.monotonic()
         self.state.config = self._term.config  # Aggregators admit added workers even while an attempt is sealed.
-        # Refusals come first: a `duplicate` must not discard the slice that has since replaced the refused one.
+        # Refusals are handled before receipts: a `duplicate` must not discard a slice that has replaced the refused
+        # slice.
         for refusal in report.refusals:
             if refusal.reason == "truncated" and refusal.round != self.state.number:
                 continue  # A worker ends its upload when the round commits without it.
             if (token := self.state.add_refusal(aggregator, refusal)) is not None:
                 self.links.discard_slice(aggregator, token)
         run = self._term.run
+        if self.audits and report.sketches:
+            self.audits.aggregates.add_sketches(report.sketches, run.head.round)
         for receipt in report.receipts:
             # After `pullpush resume`, an aggregator can hold slices of this round number from another history.
             if receipt.header.parent_hash == run.head.commit.model_hash:

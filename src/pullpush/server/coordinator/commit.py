@@ -23,7 +23,7 @@ async def commit_record(
     record: Record,
     log_id: LogId | None = None,
 ) -> None:
-    """Returns once anyone may see `record`. Raises DeposedError if the log's head is not `parent`.
+    """Returns once `record` is durable and may be exposed. Raises DeposedError if the log's head is not `parent`.
 
     `log_id` is the id that the replicas have adopted for a log that is not registered yet.
     """
@@ -38,5 +38,5 @@ async def _swap_head(log: CommitLog, epoch: int, parent: Record | None, record: 
             if await log.swap_head(epoch, parent, record):
                 return
             raise DeposedError(f"the commit log refused round {record.round} from epoch {epoch}")
-        except UnavailableError:  # The swap may have happened; repeating it finds out.
+        except UnavailableError:  # The swap may have succeeded. It is idempotent, so a retry shows the outcome.
             await asyncio.sleep(RETRY_SECONDS)

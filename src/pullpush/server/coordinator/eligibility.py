@@ -1,4 +1,4 @@
-"""Whether a coordinator may lead, or must leave that to another for a cause of its own."""
+"""Decides whether a coordinator may lead, or must yield to another because of a local problem."""
 
 import math
 import time
@@ -22,7 +22,10 @@ YIELD_INTERVAL_SECONDS = 60.0
 
 
 class Eligibility:
-    """`connected` is a live view of the subscribed workers, and `get_view` returns the newest statuses."""
+    """Checks whether this coordinator may lead.
+
+    `connected` is a live view of the subscribed workers, and `get_view` returns the replicas' newest statuses.
+    """
 
     def __init__(
         self, service: Service, log: CommitLog, connected: Set[int], get_view: Callable[[], ReplicaView]
@@ -39,7 +42,7 @@ class Eligibility:
         self.config_error: tuple[ClusterFile, str] | None = None
         """The cluster file with which the last recovery failed, and why."""
         self.findings = ServerFindings()
-        """Those of the current leader, or of the last one."""
+        """The slow servers and cut links that the current or the last leader has found."""
         self._yielded_at = -math.inf
         self._yield_reason = ""
         service.add_message_route(routes.SUSPECTS, self._handle_suspects)
@@ -47,7 +50,7 @@ class Eligibility:
         service.add_message_route(routes.SET_FINDINGS, self._handle_set_findings)
 
     async def run(self) -> None:
-        """Never returns."""
+        """Runs the checks of the peers, of this process's address and of its workers. Never returns."""
         await race(self.watch.run(), self.instance_check.run(), self._isolation.run())
 
     def check_eligibility(self, *, is_elected: bool) -> None:
@@ -62,13 +65,13 @@ class Eligibility:
         self.watch.set_eligible(problem is None)
         if problem and self.watch.has_eligible_peer(must_answer=True):
             raise UnavailableError(problem)
-        # A coordinator that has yielded becomes eligible again, in case no other can lead.
+        # A coordinator that has yielded becomes eligible again after YIELD_SECONDS, in case no other can lead.
         now = time.monotonic()
         may_yield = is_elected and now > self._yielded_at + YIELD_INTERVAL_SECONDS
         if may_yield and (reason := self._find_yield_reason()) and self.watch.has_eligible_peer(must_answer=True):
             self._yielded_at, self._yield_reason = now, reason
         if now < self._yielded_at + YIELD_SECONDS:
-            self.watch.set_eligible(False)  # So that a successor need not wait for the lease.
+            self.watch.set_eligible(False)  # A successor then need not wait for the lease to expire.
             raise UnavailableError(self._yield_reason)
 
     def _find_yield_reason(self) -> str | None:

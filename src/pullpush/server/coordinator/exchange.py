@@ -1,4 +1,7 @@
-"""The leader's side of the exchange between sites: it sends the orders, times them, and steers the owners."""
+"""The leader's side of the exchange of sums between sites.
+
+It sends the plans, times them, and decides which sites may own slices. A slice's owner adds up the sites' sums.
+"""
 
 import statistics
 import time
@@ -12,7 +15,9 @@ from pullpush.protocol.messages import ReducePlan, ReduceResult
 from pullpush.transport.client import Transport
 
 LONG_TIMEOUT_SECONDS = 60.0
-"""For the first exchange and pinned ones. It grows with their durations, or every attempt on a slow link would fail."""
+"""The timeout of the first exchange and of those with pinned owners. It grows with the measured durations, or every
+attempt on a slow link would fail.
+"""
 EXCHANGE_SLACK_SECONDS = 2.5
 """An exchange times out after this long plus three times its median duration, well before TCP reports a cut."""
 PIN_SECONDS = 300.0
@@ -20,10 +25,10 @@ PIN_SECONDS = 300.0
 SLOW_SITE_FACTOR = 1.5
 SLOW_SITE_SLACK_SECONDS = 0.1
 SLOW_SITE_WINDOW_SIZE = 3
-"""A site is slow if it was late in most of this many exchanges. One is too few, since a moved owner starts cold."""
+"""A site is slow if it was late in most of this many exchanges. A single exchange may be late from a new owner."""
 
 Arrival = tuple[str, Mapping[str, float]]
-"""An owner, with the seconds after which it had each source's site sum."""
+"""An owner's name, with the seconds after which it had received the site sum of each source."""
 Orders = Sequence[tuple[str, ReducePlan]]
 
 
@@ -41,7 +46,7 @@ def find_slow_sites(config: Config, arrivals: Iterable[Arrival]) -> set[str]:
 
 
 class Exchange:
-    """Runs the exchange of one attempt at a time. Earlier ones set its timeout, `slow_sites` and `is_pinned`."""
+    """Runs the exchange of one attempt at a time. Earlier exchanges set the timeout, `slow_sites` and `is_pinned`."""
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
@@ -57,7 +62,7 @@ class Exchange:
 
     @property
     def is_pinned(self) -> bool:
-        """Whether all owners belong in the leader's site, the only one known to reach every live aggregator."""
+        """Whether all owners must be in the leader's site, the only site known to reach every live aggregator."""
         return time.monotonic() < self._pinned_until
 
     async def run(
@@ -92,7 +97,7 @@ class Exchange:
         send_plans(orders, add_result)
         try:
             is_done = await changed.wait_until(lambda: errors or not pending.total(), timeout_seconds)
-        finally:  # Also when cancelled: the replicas' majority can answer before the last aggregator.
+        finally:  # Also runs on cancellation: a majority of the replicas can answer before the last aggregator.
             self._durations.append(time.monotonic() - self._started_at)
             self._late_sites.append(find_slow_sites(self._transport.config, arrivals))
         if not is_done:

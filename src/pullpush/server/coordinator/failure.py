@@ -1,4 +1,7 @@
-"""Stores a run's failure and its retry as a commit is stored. See journal/bugs/wrong-180-forgotten-failure.md."""
+"""Stores a run's failure, and its clearing by `retry`, as durably as a commit.
+
+See journal/bugs/wrong-180-forgotten-failure.md.
+"""
 
 from pullpush.protocol import routes
 from pullpush.protocol.messages import RunFailure
@@ -13,7 +16,7 @@ async def store_failure(term: Term, failure: RunFailure) -> None:
 
 
 async def recover_failure(term: Term, view: ReplicaView) -> RunFailure | None:
-    """Returns the open round's failure, cleared or not. Stores it again, since a predecessor may not have finished."""
+    """Returns the open round's failure, cleared or not, and stores it again in case a predecessor was interrupted."""
     if failure := view.find_failure(term.run.head, await term.log.read_failure()):
         await store_failure(term, failure)
     return failure

@@ -1,4 +1,4 @@
-"""The membership of a new run, or of one that a release up to 0.2.3 has stored, from the replicas' cluster files."""
+"""Derives the first membership from the replicas' cluster files, for a new run or one from a release up to 0.2.3."""
 
 from msgspec.structs import replace
 
@@ -11,9 +11,9 @@ from pullpush.protocol.roster_changes import get_roster, plan_edit
 
 
 def choose_first_membership(config: Config, view: ReplicaView, head: Record | None) -> Membership:
-    """Returns the first membership with servers. Raises UnavailableError or ConfigError if the files do not give one.
+    """Returns the first membership that lists servers. Raises UnavailableError or ConfigError if the files give none.
 
-    This is the only time that the run takes anything from a copy of the cluster file.
+    This is the only time that the run adopts values from the replicas' copies of the cluster file.
     """
     proposed = view.find_proposed_membership()
     proposals = [status.proposed_membership for status in view.valid.values()]
@@ -29,7 +29,8 @@ def choose_first_membership(config: Config, view: ReplicaView, head: Record | No
             "the servers' cluster files disagree on the workers, the quorum, the servers or the deadlines; copy "
             "the same file to every host"
         )
-    generation, version = view.server_list.position  # After `pullpush resume --round 0`, there was a membership.
+    # Nonzero after `pullpush resume --round 0`, which had a membership before.
+    generation, version = view.server_list.position
     return replace(
         membership,
         authority=view.server_list.authority,
@@ -65,7 +66,7 @@ def _migrate_membership(config: Config, stored: Membership, proposed: Membership
     if not is_current:
         return membership
     if stored.file_version is None and proposed.has_default_quorum and proposed.worker_count > stored.worker_count:
-        membership = replace(membership, has_default_quorum=True)  # Release 0.1.0 did not store that.
+        membership = replace(membership, has_default_quorum=True)  # Release 0.1.0 did not store this flag.
     try:
         return replace(plan_edit(membership, proposed, config.algorithm), replicas=stored.replicas)
     except RefusedError as error:

@@ -13,7 +13,7 @@ from pullpush.server.coordinator.round_state import GRACE_FRACTION
 
 MAX_MISS_COUNT = 2
 ABSENT_RETRY_INTERVAL = 16
-"""Every so many rounds the leader also waits for workers that kept missing, so that they can return."""
+"""In every round whose number is a multiple of this, the leader also waits for `Fleet.missing`, so they can return."""
 MAX_DIVERGENCE_COUNT = 3
 VERIFIED_FRACTION = 0.95
 _MIN_VERIFY_TIMEOUT_SECONDS = 3.0
@@ -47,7 +47,7 @@ class Fleet:
 
     @property
     def connected(self) -> Set[int]:
-        """The subscribed workers, but for any that a cluster file has added and the run has not."""
+        """The subscribed workers, except indices that a cluster file has added but the membership does not have yet."""
         worker_count = self._get_worker_count()
         if max(self._subscribed, default=0) < worker_count:
             return self._subscribed
@@ -59,7 +59,7 @@ class Fleet:
         if round_number % ABSENT_RETRY_INTERVAL == 0:
             return workers
         workers -= self.missing
-        # These are lost or have just joined. The wait for so few costs the others more steps than they can add.
+        # Absent workers are lost or have just joined. Waiting for a few costs the others more steps than it gains.
         absent = workers - self._present
         return workers - absent if len(absent) <= GRACE_FRACTION * len(workers) else workers
 
@@ -72,7 +72,7 @@ class Fleet:
         self._divergence_counts.pop(worker, None)
 
     def forget_worker(self, worker: int) -> None:
-        """Lets an index's new host start without the misses and the divergences of the former one."""
+        """Clears the miss and divergence counts of `worker`, whose index has moved to a new host."""
         self._miss_counts.pop(worker, None)
         self.missing.discard(worker)
         self.clear_divergence(worker)
@@ -80,7 +80,7 @@ class Fleet:
     def close_round(
         self, round_number: int, sealed: Set[int], round_seconds: float, sealed_at: float = math.inf
     ) -> None:
-        """Counts who missed a committed round, and starts collecting its verifications."""
+        """Counts the workers that missed a committed round, and starts collecting the round's verification reports."""
         self._miss_counts = Counter({worker: self._miss_counts[worker] + 1 for worker in self.connected - sealed})
         self.missing = {worker for worker, count in self._miss_counts.items() if count >= MAX_MISS_COUNT}
         self._present = set(sealed)
@@ -88,7 +88,7 @@ class Fleet:
         self._verifications[round_number] = _Verification(sealed, round_seconds, sealed_at)
 
     def add_report(self, worker: int, report: WorkerReport, open_round: int) -> None:
-        """Takes a worker's report."""
+        """Records a worker's report of a divergence or of a verified commit."""
         if report.kind == "diverged":
             if report.round == open_round:
                 self._divergence_counts[worker] += 1

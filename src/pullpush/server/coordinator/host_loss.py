@@ -1,4 +1,4 @@
-"""Tells a lost host from a busy process, whose kernel still accepts connections. See journal/failover.md."""
+"""Distinguishes a lost host from a busy process, whose kernel still accepts connections. See journal/failover.md."""
 
 import asyncio
 import contextlib
@@ -10,14 +10,14 @@ from pullpush.config import Config, ServerSpec
 from pullpush.transport.resolver import HostResolver
 
 ATTEMPT_COUNT = 5
-"""Each is a connection of its own, since the kernel repeats a lost SYN only after a second."""
+"""Each attempt opens a new connection, since the kernel resends a lost SYN only after a second."""
 ATTEMPT_INTERVAL_SECONDS = 0.1
 
 _resolver = HostResolver()
 
 
 async def is_host_answering(server: ServerSpec) -> bool:
-    """Returns False only if every attempt to connect to `server` is left without an answer. A refusal is one."""
+    """Returns False only if no attempt to connect to `server` gets an answer. A refusal counts as an answer."""
 
     async def connect_after(delay_seconds: float, address: str) -> bool:
         await asyncio.sleep(delay_seconds)
@@ -26,7 +26,7 @@ async def is_host_answering(server: ServerSpec) -> bool:
         return True
 
     async def count_intervals() -> bool:
-        for _ in range(ATTEMPT_COUNT + 1):  # Not one timeout, which a stall of this process would use up.
+        for _ in range(ATTEMPT_COUNT + 1):  # A stall of this process would exhaust a single long timeout.
             await asyncio.sleep(ATTEMPT_INTERVAL_SECONDS)
         return False
 

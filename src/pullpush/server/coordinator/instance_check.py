@@ -13,7 +13,7 @@ _PROBE_SECONDS = 2.0
 
 
 class InstanceCheck:
-    """Only another process's reply counts, since a host behind NAT may be unable to reach its own address."""
+    """Detects a replacement by its reply. No reply proves nothing: a host behind NAT may not reach its own address."""
 
     def __init__(self, service: Service) -> None:
         self._service = service

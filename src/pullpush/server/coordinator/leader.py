@@ -33,7 +33,10 @@ _logger = logging.getLogger(__name__)
 
 
 class Leader:
-    """Read `_run_round` first. `subscribed` is a live view of the workers that are connected to this coordinator."""
+    """Runs the rounds of one term. Read `_run_round` first.
+
+    `subscribed` is a live view of the workers that are connected to this coordinator.
+    """
 
     def __init__(
         self,
@@ -76,7 +79,10 @@ class Leader:
         raise DeposedError(f"the operator retries round {self.collector.state.number}, which takes a new epoch")
 
     async def _fail_run(self, reason: str) -> None:
-        """Stores the failure first: workers exit at the announcement, so a successor could not reproduce the cause."""
+        """Stores the failure and then announces it.
+
+        Workers exit on the announcement, so a successor could not rediscover it.
+        """
         run, previous = self.term.run, self._failure
         retry_count = previous.retry_count + 1 if previous and previous.head_id == run.head.commit.id else 0
         self._failure = RunFailure(run.head.commit.id, run.generation, reason, retry_count)
@@ -85,7 +91,10 @@ class Leader:
         self.collector.send_announcement()
 
     async def clear_failure(self) -> bool:
-        """Returns whether the run was failed. If so, this term ends, so that the next starts the round afresh."""
+        """Clears the failure and ends this term, so that the next restarts the round.
+
+        Returns whether the run had failed.
+        """
         if not (self._failure and self.collector.failure):
             return False
         await store_failure(self.term, msgspec.structs.replace(self._failure, is_cleared=True))
@@ -109,8 +118,8 @@ class Leader:
             collect_seconds = collector.state.limit_to_fixed_deadline(collector.sealed_at - collector.opened_at)
             pace = self._pacer.plan_round(config, run.head, headers, collector.sealed_at, collect_seconds)
 
-            # Weigh: the rule decides on the sketches alone.
-            # Workers request the aggregate meanwhile, since a broadcast to many would delay the steps that follow.
+            # Weigh: the rule decides on the sketches alone. The attempt is announced first, so that workers request the
+            # aggregate meanwhile; a later broadcast to many workers would delay the next steps.
             term.attempt_id = create_attempt_id(term.epoch)
             collector.announce_to_workers()
             placement = collector.state.placement
@@ -156,9 +165,9 @@ class Leader:
         task.add_done_callback(self._timing_tasks.discard)
 
     async def wait_for_exposed_head(self, view: ReplicaView, timeout_seconds: float) -> bool:
-        """Returns whether the head has reached every round that a reader can have seen before `view` was read.
+        """Waits until the head has reached every round that a reader may have seen before `view` was read.
 
-        Replicas can store a record, and so expose it, before its commit has returned here.
+        Returns False on a timeout. Replicas can store a record, and so expose it, before `commit_record` has returned.
         """
         run = self.term.run
         if view.has_majority(lambda status: status.head_round <= run.head.round):

@@ -8,7 +8,7 @@ from pullpush.storage.replica_source import ReplicaSource
 
 
 def is_log_registered(log: CommitLog, view: ReplicaView) -> bool:
-    """Returns whether the replicas of `view` take records from `log`. Raises DeposedError if `log` was replaced."""
+    """Returns whether the replicas of `view` accept records from `log`. Raises DeposedError if `log` was replaced."""
     if not log.is_witness and (problem := view.find_sqlite_problem()):
         raise DeposedError(problem)
     if view.log_id.supersedes(log.registered_id):
@@ -19,8 +19,8 @@ def is_log_registered(log: CommitLog, view: ReplicaView) -> bool:
 async def fence_earlier_logs(log: CommitLog, source: ReplicaSource) -> ReplicaView:
     """Makes every replica adopt a new id for `log`, and returns statuses that no other log can advance.
 
-    A majority is not enough: a replica outside it would confirm the earlier log to one that lost its disk.
-    Raises UnavailableError while a replica is absent, and DeposedError if `log` was replaced.
+    A majority is not enough: a replica outside the majority would confirm the earlier log to a replica that has lost
+    its disk. Raises UnavailableError while a replica is absent, and DeposedError if `log` was replaced.
     """
     view = await source.read_view()
     if is_log_registered(log, view):
@@ -37,7 +37,8 @@ async def fence_earlier_logs(log: CommitLog, source: ReplicaSource) -> ReplicaVi
     await _check_all_present(log, view)
     if names := sorted(name for name, status in view.statuses.items() if status.log_id != log_id):
         raise UnavailableError(f"waiting for {', '.join(names)} to adopt the new etcd cluster")
-    if view.find_majority_head() != view.newest_head:  # It would reach a majority after the log was restored.
+    # A minority's newest round could reach a majority after the log's head was restored without it.
+    if view.find_majority_head() != view.newest_head:
         raise UnavailableError(
             f"waiting for a majority of replicas to hold the newest round; {view.describe_unready()}"
         )
@@ -45,7 +46,7 @@ async def fence_earlier_logs(log: CommitLog, source: ReplicaSource) -> ReplicaVi
 
 
 async def _check_all_present(log: CommitLog, view: ReplicaView) -> None:
-    """An absent replica is harmless if too few members are left to make the log that it knows a witness."""
+    """Raises UnavailableError if a replica is absent, unless its log has too few etcd members left to be a witness."""
     if not view.has_majority():
         raise UnavailableError(f"waiting for a majority of replicas: {view.describe_unready()}")
     if not (absent_names := view.list_absent()):

@@ -45,7 +45,10 @@ _logger = logging.getLogger(__name__)
 
 
 class MembershipRequests:
-    """`get_leader` raises UnavailableError on a standby, and `confirm_leadership` on a leader that was deposed."""
+    """Serves the membership routes.
+
+    `get_leader` raises UnavailableError on a standby, and `confirm_leadership` on a leader that was deposed.
+    """
 
     def __init__(
         self, service: Service, get_leader: Callable[[], Leader], confirm_leadership: Callable[[], Awaitable[None]]
@@ -61,7 +64,7 @@ class MembershipRequests:
 
     @property
     def problem(self) -> str | None:
-        """Why an edit that some coordinator has is not in force."""
+        """Why a coordinator's edit of the cluster file is not applied, or None."""
         return self._problem[0] if self._problem and time.monotonic() < self._problem[1] + _REFUSAL_SECONDS else None
 
     async def run(self) -> None:
@@ -72,7 +75,7 @@ class MembershipRequests:
                 await self._submit_own_file(self._send_versions)
 
     async def apply_own_file(self, term: Term) -> None:
-        """Commits this host's pending edit before `term` opens a round, which may be after the former `finish_by`."""
+        """Commits this host's pending edit before `term` opens a round, since the old `finish_by` may have passed."""
         await term.change_membership(self._known_servers.apply_moves)
         with contextlib.suppress(OSError, ConfigError, RefusedError):
             await self._submit_own_file(lambda versions: self._apply_versions(term, versions))
@@ -83,7 +86,7 @@ class MembershipRequests:
         if not known.server_list.servers:
             return
         if known.has_pending_version:
-            with contextlib.suppress(RefusedError):  # An edit by hand may have corrected it.
+            with contextlib.suppress(RefusedError):  # A later manual edit may have corrected the refused version.
                 await submit(known.versions)
         if not known.versions or is_newest_version(known.versions, config.document):
             return
@@ -91,8 +94,9 @@ class MembershipRequests:
         if is_newest_version(known.versions, without_revocations) and config.revoked_hosts <= set(
             self._service.roster.revoked_hosts
         ):
-            return  # `pullpush revoke` has appended its hosts.
-        # Only a run on this machine alone needs no new certificates and bundles, and so no `init`.
+            return  # The only edit is the hosts that `pullpush revoke` has appended.
+        # Only a run on the loopback address accepts an edit without `init`, since it needs no new certificates or
+        # bundles.
         is_local = {spec.host for spec in config.servers.values()} == {LOOPBACK_HOST}
         if not (is_local and is_operator_directory(config) and config.path.name == CLUSTER_FILE_NAME):
             return self._report_problem(
@@ -114,7 +118,7 @@ class MembershipRequests:
         raise UnavailableError("no coordinator leads the run")
 
     async def _apply_versions(self, term: Term, versions: Sequence[FileVersion]) -> Membership:
-        """Commits an edit whose moves are in force already, or whose operator `init` could not ask the leader."""
+        """Commits an edit that a coordinator submits: its moves apply already, or `init` could not reach the leader."""
 
         def plan_change(membership: Membership) -> Membership:
             membership = self._known_servers.apply_moves(membership)
@@ -127,7 +131,7 @@ class MembershipRequests:
         try:
             return await term.change_membership(plan_change)
         except RefusedError as error:
-            self._report_problem(f"the edited cluster file is not in force: {error.detail}")
+            self._report_problem(f"the edited cluster file was not applied: {error.detail}")
             raise
 
     def _report_problem(self, problem: str) -> None:
@@ -158,7 +162,10 @@ class MembershipRequests:
         )
 
     async def _commit_operator_change(self, plan_change: Callable[[Membership], Membership]) -> Membership:
-        """Confirms the term first, since a refusal or an unchanged membership involves no write that would."""
+        """Checks and commits `plan_change`.
+
+        Confirms leadership first, since a refusal or a no-op has no fenced write.
+        """
         leader = self._get_leader()
         term = leader.term
         _, view = await asyncio.gather(self._confirm_leadership(), term.source.read_view())

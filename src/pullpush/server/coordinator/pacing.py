@@ -16,11 +16,11 @@ EXPORT_RESERVE_SECONDS = 5.0
 COST_WINDOW_SIZE = 9
 """The number of recent rounds that the estimate uses."""
 MIN_COST_COUNT_TO_SKIP = 3
-"""Skipping cannot be undone, so no single slow round may cause it."""
+"""The measured rounds that skipping needs. Skipping cannot be undone, so a single slow round must not cause it."""
 MAX_SKIPPED_FRACTION = 0.1
-"""Of the schedule, in one round. A run that would need more misses `finish_by`, and stays resumable."""
+"""The most of the schedule that one round may skip. A run that needs more misses `finish_by`, and stays resumable."""
 STRAGGLER_SLOWDOWN = 3
-"""A round keeps this multiple of `min_local_steps`, so that a worker this much slower still contributes."""
+"""A shortened round keeps this multiple of `min_local_steps`, so that a worker this much slower still contributes."""
 
 
 @dataclass(frozen=True)
@@ -33,12 +33,12 @@ class RoundCost:
 
 @dataclass(frozen=True)
 class Pace:
-    """The rounds of the schedule that are complete after the sealed round, and the steps of the next one."""
+    """The schedule's position after the sealed round, and the local steps of the next round."""
 
     schedule_round: int
     next_local_steps: int
     pauses: PauseTotals = NO_PAUSES
-    """Up to the sealed round."""
+    """The script's pauses up to and including the sealed round."""
 
 
 def measure_round_cost(
@@ -50,8 +50,8 @@ def measure_round_cost(
     """Returns the cost of a sealed round, from its median worker.
 
     `seconds_between_seals` is None in a leader's first round, whose duration includes the wait for the workers.
-    `collect_seconds` is how long the round was open, up to its fixed deadline, and 0 without one.
-    Pauses up to `reserved_seconds` are no cost of the round, since that time has been kept free for them.
+    `collect_seconds` is how long the round was open, up to its fixed deadline, and 0 without one. Pauses up to
+    `reserved_seconds` do not count as cost, since the plan has reserved that time.
     """
     step_seconds = statistics.median(
         (header.loop_seconds - min(header.paused_seconds, reserved_seconds)) / header.steps for header in headers
@@ -59,7 +59,7 @@ def measure_round_cost(
     if seconds_between_seals is None:
         return RoundCost(step_seconds, 0.0)
     train_seconds = statistics.median(header.loop_seconds for header in headers)
-    # The wait for stragglers is no overhead: it shrinks with the steps, as the deadline does.
+    # The wait for stragglers is not overhead: it shrinks with the steps, as the deadline does.
     straggler_seconds = max(collect_seconds - estimate_deadline(list(headers)), 0.0)
     step_seconds += straggler_seconds / statistics.median(header.steps for header in headers)
     return RoundCost(step_seconds, max(seconds_between_seals - train_seconds - straggler_seconds, 0.0))
@@ -68,10 +68,10 @@ def measure_round_cost(
 def compute_pause_reserve(
     pause_seconds: float, pauses: PauseTotals, planned_step_count: int, step_seconds: float, available_seconds: float
 ) -> float:
-    """Returns the part of `available_seconds` to keep free: what `pauses` have left of the declared `pause_seconds`.
+    """Returns the part of `available_seconds` to reserve for the declared `pause_seconds` that `pauses` have not used.
 
-    That total is for `planned_step_count` steps. A run without time for them all keeps only the share of the steps
-    that fit, and one more pause. See journal/bugs/wrong-116-periodic-validation.md.
+    `pause_seconds` is the total for `planned_step_count` steps. A run without time for all steps reserves only the
+    share of the steps that fit, plus one pause. See journal/bugs/wrong-116-periodic-validation.md.
     """
     paused_step_seconds = max(pause_seconds / planned_step_count, pauses.seconds / max(pauses.step_count, 1))
     step_count = max(available_seconds - pauses.longest_seconds, 0) / (step_seconds + paused_step_seconds)
@@ -93,8 +93,8 @@ def plan_pace(
 ) -> Pace:
     """Shortens the rounds of a late run, and skips rounds of its schedule only if the shortest would not fit.
 
-    `completed_count` is the schedule's position before the sealed round, and `costs` ends with that round's.
-    `pause_seconds` is `run.pause_seconds`, of which `pauses` have been used.
+    `completed_count` is the schedule's position before the sealed round, and the last of `costs` is the sealed round's.
+    `pause_seconds` is `run.pause_seconds`, and `pauses` is the part of it that has been used.
     """
     unchanged = Pace(completed_count + 1, local_steps)
     remaining_count = round_count - completed_count - 1
@@ -114,7 +114,7 @@ def plan_pace(
     )
 
     most_steps = local_steps
-    if deadline_seconds is not None:  # A fixed deadline ends a round whatever its steps.
+    if deadline_seconds is not None:  # A fixed deadline limits the steps that a round can have.
         most_steps = min(max(int(deadline_seconds / step_seconds), min_local_steps), local_steps)
     fewest_steps = min(STRAGGLER_SLOWDOWN * min_local_steps, most_steps)
     shortest_order = fewest_steps if fewest_steps < most_steps else local_steps
@@ -130,7 +130,8 @@ def plan_pace(
     fitting_count = int(available_seconds / (fewest_steps * step_seconds + overhead_seconds))
     fitting_count = min(max(fitting_count, 1), remaining_count)
     excess_per_round = (remaining_count - fitting_count) / fitting_count
-    # A small excess may yet be regained. A large one is rounded up, or the last rounds would exceed the limit.
+    # A small excess may still be made up. A large excess is rounded up, or the last rounds would exceed
+    # MAX_SKIPPED_FRACTION.
     skipped_count = round(excess_per_round) if excess_per_round < 1 else math.ceil(excess_per_round)
     if skipped_count > math.ceil(MAX_SKIPPED_FRACTION * round_count):
         return unchanged
@@ -177,7 +178,7 @@ class Pacer:
         return replace(pace, pauses=pauses)
 
     def close_round(self) -> None:
-        """Keeps the cost of the attempt that was planned last, which has committed."""
+        """Records the cost of the last planned attempt, which has committed."""
         assert self._planned is not None
         cost, self._previous_sealed_at = self._planned
         self._costs.append(cost)

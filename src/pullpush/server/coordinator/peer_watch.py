@@ -8,6 +8,7 @@ from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.commit_log.interface import compute_lease_seconds
 from pullpush.server.coordinator.host_loss import find_silent_hosts
+from pullpush.server.link_meter import find_unreachable_servers
 from pullpush.transport.client import Transport
 
 PROBE_SECONDS = 0.1
@@ -17,8 +18,8 @@ _REPLY_DUE_SECONDS = 0.25
 class PeerWatch:
     """Suspects a coordinator that refuses a probe, whose host is lost, or that is silent for as long as a lease.
 
-    A coordinator that cannot lead for a cause of its own suspects itself.
-    It only decides when to campaign; the commit log fences commits. See journal/failover.md.
+    A coordinator that cannot lead because of a local problem suspects itself. Suspicion only decides when to campaign;
+    the commit log fences commits. See journal/failover.md.
     """
 
     def __init__(self, transport: Transport, name: str) -> None:
@@ -26,7 +27,7 @@ class PeerWatch:
         self._name = name
         self.suspects: set[str] = set()
         self.lost_hosts: dict[str, set[str]] = {}
-        """By suspect whose host has not answered either: that host, and the silent aggregator hosts of its site."""
+        """By suspect: its host if that is lost or frozen, and with a lost one the lost aggregator hosts of its site."""
         self.changed = Signal()
         self._peer_suspects: dict[str, set[str]] = {}
 
@@ -35,7 +36,7 @@ class PeerWatch:
         await maintain_tasks(self._list_peers, self._probe_peer)
 
     def get_lost(self) -> set[str]:
-        """Returns the coordinators that this one and a majority in all suspect, so one cut link deposes nobody."""
+        """Returns the coordinators that a majority including this one suspects, so that one cut link deposes nobody."""
         peers = self._list_peers()
         counts = Counter(name for peer in peers for name in self._peer_suspects.get(peer, ()))
         lost_names = {name for name in self.suspects if 2 * (counts[name] + 1) > len(peers) + 1}
@@ -46,7 +47,10 @@ class PeerWatch:
         (self.suspects.discard if is_eligible else self.suspects.add)(self._name)
 
     def has_eligible_peer(self, *, must_answer: bool) -> bool:
-        """Returns whether another coordinator has not reported that it cannot lead."""
+        """Returns whether some peer has not declared itself ineligible.
+
+        With `must_answer`, it must answer probes too.
+        """
         names = set(self._list_peers()) - self._list_ineligible_peers()
         return bool(names & self._peer_suspects.keys() if must_answer else names)
 
@@ -70,12 +74,30 @@ class PeerWatch:
             self.lost_hosts[name] = silent_hosts
         raise UnavailableError(f"the host of {name} does not answer")
 
+    async def _detect_frozen_host(self, name: str, lease_seconds: float) -> set[str]:
+        """Adds the host of `name` to `lost_hosts` if its aggregators answer no ping either. Never returns.
+
+        That makes no coordinator a suspect; it only saves a successor the wait for those aggregators.
+        """
+        await asyncio.sleep(_REPLY_DUE_SECONDS)
+        config = self._transport.config
+        peer, own = config.servers.get(name), config.servers.get(self._name)
+        if peer and own and peer.host != own.host:
+            names = [spec.name for spec in config.get_servers("aggregator") if spec.host == peer.host]
+            timeout_seconds = lease_seconds - 2 * _REPLY_DUE_SECONDS
+            if names and await find_unreachable_servers(self._transport, names, timeout_seconds) == set(names):
+                self.lost_hosts[name] = {peer.host}
+        return await asyncio.Future()
+
     async def _probe_peer(self, name: str) -> None:
         while True:
+            lease_seconds = compute_lease_seconds(self._transport.config, name)
             try:
-                async with asyncio.timeout(compute_lease_seconds(self._transport.config, name)):
+                async with asyncio.timeout(lease_seconds):
                     self._peer_suspects[name] = await race(
-                        self._transport.call(name, routes.SUSPECTS, None), self._raise_at_host_loss(name)
+                        self._transport.call(name, routes.SUSPECTS, None),
+                        self._raise_at_host_loss(name),
+                        self._detect_frozen_host(name, lease_seconds),
                     )
                 self.lost_hosts.pop(name, None)
                 self.suspects.discard(name)

@@ -14,11 +14,13 @@ from pullpush.storage.model_state import Slicing
 MIN_SLICE_VALUES = 2**17
 MAX_SLICE_VALUES = 2**23
 OWNER_SLICE_VALUES_PER_WORKER = 2**16
-"""A further slice costs an aggregator two requests per worker, about as long as these values take to another site."""
+"""Each extra slice costs an aggregator two requests per worker, which take about as long as sending this many values to
+another site.
+"""
 
 
 def choose_slice_count(config: Config, layout: Layout) -> int:
-    """One slice per aggregator of a site or per owner, if more. A tiny model gets fewer, and a huge one more."""
+    """Returns the larger of the aggregators per site and the number of owners, within the limits on slice size."""
     site_sizes = Counter(server.site for server in config.get_servers("aggregator"))
     if create_rule(config.algorithm).is_coordinate_wise:
         count = site_sizes.total()
@@ -30,14 +32,14 @@ def choose_slice_count(config: Config, layout: Layout) -> int:
 
 
 def _assign_slices(slicing: Slicing, aggregators: Sequence[ServerSpec], site: str, kept: Sequence[str]) -> list[str]:
-    """Returns `kept`, with the least loaded aggregator of `site` in place of each that is not among `aggregators`."""
+    """Returns `kept`, with each name that is not in `aggregators` replaced by the least loaded aggregator of `site`."""
     candidates = {server.name: server.site for server in aggregators}
     names = [name for name in candidates if candidates[name] == site] or list(candidates)
     loads = Counter(kept)
     assigned = list(kept)
     for index in slicing.indices:
         if kept[index] not in candidates:
-            # A site's first host also has the replica, so the channels go to its last.
+            # A site's first host also runs the replica, so channel slices prefer its last host.
             assigned[index] = min(reversed(names) if slicing.get_channel(index) else names, key=loads.__getitem__)
             loads[assigned[index]] += 1
     return assigned

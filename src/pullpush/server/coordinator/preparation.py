@@ -19,7 +19,7 @@ from pullpush.server.coordinator.rule_state import RuleState
 from pullpush.server.coordinator.term import Term
 
 EXCLUSION_SECONDS = 15.0
-"""How long an aggregator gets no slices after it failed the third or a later attempt of a round."""
+"""How long an aggregator gets no slices after failing the third or a later attempt of a round."""
 
 _Prepared = tuple[PrepareReply, RuleState]
 
@@ -46,7 +46,7 @@ async def _send_rule_state(term: Term, replica: str, parent: Record, state: Rule
 async def prepare_attempt(
     term: Term, collector: Collector, attempt: Attempt, replica_sets: ReplicaSets
 ) -> _Prepared | None:
-    """Returns the majority's reply and the state that it has stored, or None if the round is open again."""
+    """Returns the majority's reply and the stored rule state, or None if the attempt was abandoned."""
     orders = attempt.reduce_orders
     incarnations = {name: attempt.placement.incarnations[name] for name, _ in orders}
 
@@ -62,7 +62,7 @@ async def prepare_attempt(
         raise UnavailableError("an aggregator was lost")
 
     async def watch_replica_change() -> _Prepared:
-        """An attempt that changes the replicas needs a majority of the new ones, which may never return."""
+        """Abandons an attempt whose change of the replicas was withdrawn, since the new replicas may never answer."""
         while replica_sets.sets <= term.get_replica_sets(term.membership).sets:
             await asyncio.sleep(POLL_SECONDS)
         raise UnavailableError("the change of the replicas no longer applies")
@@ -71,7 +71,7 @@ async def prepare_attempt(
         return replace(attempt.plan_preparation(replica), ballot=term.replicas.ballot)
 
     async def store_attempt() -> _Prepared:
-        """The state has a request of its own, so that a replica fetches the aggregate while that is on its way."""
+        """Sends the rule's state in a separate request, so that a replica fetches the aggregate concurrently."""
         parent = term.run.head
         encoding = start_task(asyncio.to_thread(attempt.create_rule_state, term.run.rule_state, term.run.generation))
 

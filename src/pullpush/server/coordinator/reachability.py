@@ -11,10 +11,13 @@ REPORT_TIMEOUT_SECONDS = 30.0
 
 
 class Exclusions(NamedTuple):
-    """What a placement should avoid. f workers alone can affect only a site in which no other worker is connected."""
+    """The aggregators that a placement should avoid.
+
+    f workers alone can exclude an aggregator only for a site in which no other worker is connected.
+    """
 
     site_aggregators: frozenset[tuple[str, str]] = frozenset()
-    """Pairs of a site and an aggregator."""
+    """Pairs of a site and an aggregator that its workers should not upload to."""
     owners: frozenset[str] = frozenset()
     """The aggregators that more than f workers cannot reach."""
     has_cut_link: bool = False
@@ -28,7 +31,7 @@ class Reachability:
         self._reported_at: dict[tuple[str, int], float] = {}
 
     def add_report(self, aggregator: str, worker: int, now: float) -> None:
-        """Notes that `worker` cannot reach `aggregator`."""
+        """Records that `worker` cannot reach `aggregator`."""
         self._reported_at[aggregator, worker] = now
 
     def remove_outdated_reports(self, aggregators: Collection[str], workers: Set[int], now: float) -> None:
@@ -40,7 +43,7 @@ class Reachability:
         }
 
     def find_exclusions(self, config: Config, connected: Set[int]) -> Exclusions:
-        """Excludes an aggregator for a reporter's site if more than f workers, or all of that site, report it."""
+        """Excludes an aggregator for a reporter's site if more than f workers, or the whole site, report it."""
         if not self._reported_at:
             return Exclusions()
         site_counts = defaultdict[str, Counter[str]](Counter)

@@ -55,18 +55,18 @@ class RunState:
     rule_state: RuleState
     revocations: frozenset[Revocation]
     membership: Membership
-    """That of the head. Release 0.1.0 stored none, so the first one stands in."""
+    """The head's membership. For a head from release 0.1.0, which stored none, the first membership."""
     resumption: Resumption
     revoked: frozenset[int] = frozenset()
     """The indices that no host may use now: those that are drained, or whose host is revoked."""
     recent_commits: list[Commit] = field(default_factory=list)
-    """From the newest snapshot to the head."""
+    """The commits from the newest snapshot to the head."""
     sealed_nonces: dict[int, str] = field(default_factory=dict)
-    """By worker: its newest contribution in any committed round."""
+    """The nonce of each worker's newest contribution in any committed round."""
 
     @property
     def generation(self) -> int:
-        """That of the rounds that this leader commits."""
+        """The generation of the rounds that this leader commits. Each `pullpush resume` starts a new generation."""
         return self.resumption.generation
 
     def advance_head(self, record: Record, rule_state: RuleState) -> None:
@@ -88,7 +88,7 @@ def choose_head(view: ReplicaView, logged: Record | None) -> Record | None:
         logged = None
     if logged is None and view.has_majority(lambda status: status.head is None):
         return None
-    # A majority's record may have been exposed, so it goes before another of the same round in the log.
+    # A record on a majority may have been exposed, so it takes precedence over the log's record of the same round.
     shared = view.find_majority_head()
     if shared and (logged is None or shared.position >= logged.position):
         return shared
@@ -106,14 +106,15 @@ async def recover_run(
     """
 
     def is_conclusive(view: ReplicaView) -> bool:
-        """With two records of one round, only the other replicas can tell which of them a majority holds.
+        """Returns whether `view` suffices, without the statuses of the other replicas.
 
-        A first membership needs every replica's cluster file.
+        It does not with two records of one round, since only the other replicas show which record a majority holds. A
+        first membership needs every replica's cluster file.
         """
         attempt_ids = {status.head.commit.id for status in view.statuses.values() if status.head}
-        has_rivals = len(attempt_ids) > len({attempt_id.round for attempt_id in attempt_ids})
+        has_conflicting_heads = len(attempt_ids) > len({attempt_id.round for attempt_id in attempt_ids})
         membership = view.find_membership(view.newest_head) if view.newest_head else None
-        return bool(membership and membership.servers) and view.has_majority() and not has_rivals
+        return bool(membership and membership.servers) and view.has_majority() and not has_conflicting_heads
 
     while True:
         reads = asyncio.gather(source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked())
@@ -124,7 +125,7 @@ async def recover_run(
         head = choose_head(view, logged)
         if view.replica_sets.sets <= replicas.promised_sets.sets:
             break
-        try:  # Only statuses from after the promises have everything that an earlier leader can commit.
+        try:  # Only statuses that are read after the promises show everything that an earlier leader can commit.
             await asyncio.wait_for(replicas.claim_ballot(view, epoch), _CLAIM_TIMEOUT_SECONDS)
         except TimeoutError:
             raise UnavailableError(
@@ -141,7 +142,7 @@ async def recover_run(
         first_record = head = await asyncio.to_thread(_create_first_record, config, membership, epoch, generation)
         try:
             await replicas.call_majority(view.replica_sets, routes.INITIALIZE, lambda _: first_record)
-        except DeposedError:  # As a ConfigError, it leaves the lead to a coordinator with another copy.
+        except DeposedError:  # A ConfigError makes this coordinator yield to a coordinator with another copy.
             raise ConfigError(
                 f"the leader's copy of {config.initial_model_path} differs from the replicas' copies; copy the "
                 "bundles again"
@@ -153,7 +154,7 @@ async def recover_run(
     # A replica that lost its disk relies on the log, which may have been reset or rolled back since a revocation.
     if unlogged_workers := view.revoked.difference(revoked, head.get_revocations()):
         await log.add_revoked(epoch, unlogged_workers)
-    if not is_registered:  # Only now does the log hold every exposed round, as a witness must.
+    if not is_registered:  # A witness must hold every exposed round, which the log does only from this point.
         await log.register_id(epoch, view.log_id)
     source.head = head
     for name in view.replica_sets.names - view.ready.keys():
@@ -187,7 +188,7 @@ def _check_newest_revision(config: Config, view: ReplicaView) -> None:
 
 
 async def _read_rule_state(source: ReplicaSource, head: Record) -> RuleState:
-    """Returns the rule's state after `head`, or an earlier one if no replica that may still return has that."""
+    """Returns the rule's state after `head`. Falls back to an earlier state if no absent replica may hold it."""
 
     async def fetch_state(attempt_id: AttemptId) -> RuleState:
         return RuleState(attempt_id, await source.fetch(routes.FILTER.get_path(*attempt_id, 0)))
@@ -197,7 +198,7 @@ async def _read_rule_state(source: ReplicaSource, head: Record) -> RuleState:
     with contextlib.suppress(UnavailableError):
         return await fetch_state(head.commit.id)
     view = await source.read_view()
-    with contextlib.suppress(UnavailableError):  # Its holder may have returned meanwhile.
+    with contextlib.suppress(UnavailableError):  # A replica with the state may have returned meanwhile.
         return await fetch_state(head.commit.id)
     is_resumed_head = view.resumption.supersedes(head.generation)
     if (absent_names := view.replica_sets.names.intersection(view.list_absent())) and not is_resumed_head:

@@ -28,7 +28,7 @@ _SideCall = Callable[[str, float], Coroutine[Any, Any, Any]]
 
 
 def _remove_replaced(replies: Mapping[str, Acknowledgement]) -> dict[str, str]:
-    """Returns the incarnations of the replicas, without any whose move it has missed and another reply shows."""
+    """Returns each replica's incarnation, omitting a replica that another reply shows to have moved to a new host."""
 
     def get_rank(name: str, reply: Acknowledgement) -> tuple[int, str, int]:
         return next((get_move_rank(spec) for spec in reply.moves if spec.name == name), (0, "", 0))
@@ -41,22 +41,24 @@ def _remove_replaced(replies: Mapping[str, Acknowledgement]) -> dict[str, str]:
 
 
 class ReplicaGroup:
-    """Repeats a call until a majority agrees. The other replicas get a little longer to finish in the background."""
+    """Repeats a call until a majority agrees. The other replicas get STRAGGLER_SECONDS to finish in the background."""
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self.ballot = NO_BALLOT
         self.promised_sets = ReplicaSets.from_names()
-        """A majority of each has promised `ballot`."""
+        """The replica sets of which a majority has promised `ballot`."""
         self.errors: dict[str, str] = {}
         """The last error of each replica whose newest call failed."""
         self.pending: set[str] = set()
         """The replicas that have not answered the current call."""
         self.lacking_state: set[str] = set()
-        """The replicas that have refused a delta of the rule's state, and have stored no whole state since."""
+        """The replicas that have refused a delta of the rule's state, and have not stored a full state since."""
         self._calls: dict[str, list[asyncio.Task[Any]]] = {}
         self._timeout_seconds = CALL_TIMEOUT_SECONDS
-        """Doubles at each timeout: a replica is silent while it fetches an aggregate, and a retry starts that again."""
+        """Doubles at each timeout, since a replica is silent while it fetches an aggregate and a retry restarts the
+        fetch.
+        """
 
     def describe_wait(self) -> str:
         """Returns which replicas the current call is waiting for, and why."""
@@ -80,8 +82,9 @@ class ReplicaGroup:
     ) -> None:
         """Returns once a majority of the replicas have held `message` at the same time.
 
-        A replica can acknowledge, lose its disk and catch up from peers that have not stored the message yet. The
-        processes that acknowledge both before and during a pass all held it at the start of that pass.
+        A replica can acknowledge, lose its disk and catch up from peers that have not stored the message yet. So the
+        call is repeated: the processes that acknowledge both before and during a pass all held the message at the start
+        of that pass.
         """
         incarnations: dict[str, str] = {}
         while True:
@@ -90,7 +93,7 @@ class ReplicaGroup:
             if replica_sets.has_majority([name for name in current if current[name] == incarnations.get(name)]):
                 return
             incarnations |= current
-            if len(current) < len(replies):  # This process learns the new address from the next introduction.
+            if len(current) < len(replies):  # Waits until this process has learned the replica's new address.
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def call_majority(
@@ -98,13 +101,13 @@ class ReplicaGroup:
         replica_sets: ReplicaSets,
         route: MessageRoute[Request, _Reply],
         create_message: Callable[[str], Request],
-        call_beside: _SideCall | None = None,
+        side_call: _SideCall | None = None,
     ) -> _Reply:
-        """Returns the reply that a majority gave. Waits for as long as there is none.
+        """Returns the reply that a majority gave, waiting indefinitely for one.
 
-        A reply counts only if `call_beside`, which runs at the same time with the replica and a timeout, succeeds too.
+        A replica's reply counts only if the concurrent call `side_call(replica, timeout_seconds)` succeeds too.
         """
-        replies = await self.collect_majority(replica_sets, route, create_message, lambda reply: reply, call_beside)
+        replies = await self.collect_majority(replica_sets, route, create_message, lambda reply: reply, side_call)
         return next(iter(replies.values()))
 
     async def collect_majority(
@@ -113,7 +116,7 @@ class ReplicaGroup:
         route: MessageRoute[Request, _Reply],
         create_message: Callable[[str], Request],
         get_vote: Callable[[_Reply], Hashable] = lambda reply: None,
-        call_beside: _SideCall | None = None,
+        side_call: _SideCall | None = None,
     ) -> dict[str, _Reply]:
         """Returns the replies, by replica, of a majority for which `get_vote` has one value."""
         changed = Signal()
@@ -131,13 +134,13 @@ class ReplicaGroup:
                 await asyncio.wait(earlier, timeout=STRAGGLER_SECONDS)
                 earlier.clear()
                 if asyncio.current_task() not in self._calls[name][-3:]:
-                    return  # It is a round behind, and a later call makes it catch up.
+                    return  # The replica is a round behind, and a later call makes it catch up.
             while True:
                 started_at, timeout_seconds = time.monotonic(), self._timeout_seconds
                 try:
                     request = self._transport.call(name, route, create_message(name), idle_seconds=timeout_seconds)
-                    if call_beside:
-                        reply, _ = await gather_all([request, call_beside(name, timeout_seconds)])
+                    if side_call:
+                        reply, _ = await gather_all([request, side_call(name, timeout_seconds)])
                     else:
                         reply = await request
                     votes[get_vote(reply)][name] = reply
@@ -179,7 +182,7 @@ class ReplicaGroup:
         return next(dict(replies) for replies in votes.values() if replica_sets.has_majority(replies))
 
     async def store_timings(self, timings: RoundTimings) -> None:
-        """Offers timings to every replica that is answering, once."""
+        """Sends `timings` once to every replica that is answering, and ignores errors."""
         calls = [
             self._transport.call(replica.name, routes.ADD_TIMINGS, timings, idle_seconds=1)
             for replica in self._transport.config.get_servers("replica")

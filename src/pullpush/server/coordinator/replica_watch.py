@@ -1,4 +1,4 @@
-"""The leader's periodic view of the replicas: whether they still follow it, and which of them may count."""
+"""The leader's periodic check of the replicas: whether they still follow it, and which of them may vote."""
 
 import asyncio
 import logging
@@ -19,7 +19,10 @@ _logger = logging.getLogger(__name__)
 
 
 class ReplicaWatch:
-    """`view` is the one from which the term recovered. `add_revoked` gets the revocations that the replicas hold."""
+    """Polls the replicas during one term.
+
+    `view` is the view from which the term recovered. `add_revoked` gets the revocations that the replicas hold.
+    """
 
     def __init__(self, term: Term, view: ReplicaView, add_revoked: Callable[[Set[Revocation]], None]) -> None:
         self._term = term
@@ -28,7 +31,7 @@ class ReplicaWatch:
         self.view = view
 
     async def run(self) -> None:
-        """Never returns. Raises DeposedError or UnavailableError once the replicas no longer support this term."""
+        """Runs until the replicas no longer support this term, and then raises DeposedError or UnavailableError."""
         await race(self._check_replicas(), self._update_servers())
 
     async def _check_replicas(self) -> None:
@@ -50,7 +53,7 @@ class ReplicaWatch:
             )
 
     async def _update_servers(self) -> None:
-        """Commits the moves that needed no majority, and lets the listed replicas count once they are ready."""
+        """Commits the server moves that applied without a majority, and promotes ready replicas to voters."""
         while True:
             await self._term.change_membership(self._plan_servers)
             await asyncio.sleep(POLL_SECONDS)
@@ -58,7 +61,7 @@ class ReplicaWatch:
     def _plan_servers(self, membership: Membership) -> Membership:
         term = self._term
         membership = term.service.transport.known_servers.apply_moves(membership)
-        if term.run.head.commit.is_final:  # No record could hand the rounds to other replicas.
+        if term.run.head.commit.is_final:  # Changing the replicas needs another record.
             return membership
         record_names = ReplicaSets.from_record(term.run.head, term.config).names.union(term.voters)
         copies = RoundCopies.from_view(self.view)

@@ -25,13 +25,13 @@ from pullpush.server.coordinator.status import PAUSE_SECONDS
 from pullpush.server.coordinator.term import Term
 
 _RECONNECT_SECONDS = 10.0
-"""For this long, a new leader takes the head's contributors for live, since they may not have subscribed yet."""
+"""For this long, a new leader counts the head's contributors as live, since they may not have subscribed yet."""
 
 _logger = logging.getLogger(__name__)
 
 
 class RosterKeeper:
-    """Keeps `term.run.revoked`, and the hosts whose slices count, in step with the roster and the revocations."""
+    """Keeps `term.run.revoked` and `collector.hosts` consistent with the roster and the revocations."""
 
     def __init__(self, term: Term, collector: Collector) -> None:
         self._term = term
@@ -39,7 +39,7 @@ class RosterKeeper:
         self._started_at = time.monotonic()
         self._presence = HostPresence(self._started_at)
         self._requested_hosts: set[str] = set()
-        """Includes those whose revocation is in flight or has failed, since the log may hold them."""
+        """The hosts of all revocation requests, including pending and failed ones, which the log may have stored."""
         self._handover_count = len(self._roster.handovers)
         term.membership_callbacks.append(self._update_admission)
         self._update_admission()
@@ -49,18 +49,21 @@ class RosterKeeper:
         return roster_changes.get_roster(self._term.membership)
 
     async def run(self) -> None:
-        """Never returns."""
+        """Updates the roster every CHECK_SECONDS. Never returns."""
         while True:
             await self._update_membership()
             await asyncio.sleep(CHECK_SECONDS)
 
     def list_live_indices(self) -> set[int]:
-        """Returns the workers that a change must not take below the quorum."""
+        """Returns the live workers, of which a membership change must leave a quorum."""
         is_new = time.monotonic() < self._started_at + _RECONNECT_SECONDS
         return {*self._collector.fleet.connected, *(self._term.run.head.contributors if is_new else ())}
 
     def add_report(self, hosts: Collection[str], starting_mask: int) -> Assignment | None:
-        """Takes the report of the launcher of `hosts`. Returns what it must run, or None if they are not added yet."""
+        """Records a report from the launcher of `hosts`.
+
+        Returns its assignment, or None if the roster lacks `hosts`.
+        """
         roster, run = self._roster, self._term.run
         if roster.all_hosts.isdisjoint(hosts):
             return None
@@ -78,7 +81,7 @@ class RosterKeeper:
         )
 
     def get_host_states(self) -> HostStates:
-        """Returns the hosts that `status` names."""
+        """Returns the hosts that `pullpush status` lists, by state."""
         roster, run, state = self._roster, self._term.run, self._collector.state
         fleet = self._collector.fleet
         connected = fleet.connected - run.revoked
@@ -113,7 +116,8 @@ class RosterKeeper:
         self._requested_hosts.update(hosts)
         if new_hosts := hosts - term.run.revocations:
             await asyncio.shield(start_task(self._store_revocations(new_hosts)))  # The caller may disconnect.
-        replicas = ReplicaGroup(term.service.transport)  # So that these calls do not queue with those of the round.
+        # A separate group, so that these calls do not queue behind the round's.
+        replicas = ReplicaGroup(term.service.transport)
         replica_sets = term.get_replica_sets(term.membership)
         await replicas.store_on_majority(replica_sets, routes.ADD_REVOKED, term.run.revocations)
         await self._update_membership()
@@ -143,7 +147,7 @@ class RosterKeeper:
         head = term.run.head
         connected = self._collector.fleet.connected
         is_open = not head.commit.is_final and not self._collector.failure
-        # Until an honest worker is there, the operator may not have started the workers yet.
+        # Absences count only once an honest worker has connected: the operator may not have started the workers yet.
         has_started = head.round > 0 or len(connected) > term.config.byzantine_count
         now = time.monotonic()
         absent = self._presence.count_absences(
@@ -162,7 +166,8 @@ class RosterKeeper:
             waiting_hosts = self._presence.list_reporting_hosts(time.monotonic())
             membership = roster_changes.plan_takeovers(membership, vacant | revoked, waiting_hosts)
             if audits := self._collector.audits:
-                membership = audits.plan_replacements(membership, waiting_hosts)
+                starting = self._presence.list_starting_indices(current, time.monotonic())
+                membership = audits.plan_replacements(membership, waiting_hosts, starting)
             contributors = (connected & set(head.contributors)) - term.run.revoked
             return roster_changes.count_contributors(membership, contributors, term.config.algorithm)
 

@@ -10,7 +10,7 @@ from pullpush.transport.service import Call, Service
 
 
 class RosterRequests:
-    """`get_leader` and `confirm_leadership` raise UnavailableError unless `service` leads."""
+    """Serves the roster routes. `get_leader` and `confirm_leadership` raise UnavailableError unless `service` leads."""
 
     def __init__(
         self, service: Service, get_leader: Callable[[], Leader], confirm_leadership: Callable[[], Awaitable[None]]

@@ -1,4 +1,4 @@
-"""When a round may be sealed, and with whom: a pure state machine that takes the time as an argument."""
+"""Decides when a round may be sealed, and with which workers. A pure state machine; the time is an argument."""
 
 import statistics
 from collections import Counter
@@ -33,7 +33,7 @@ class Contribution:
 
     header: ContributionHeader
     locations: list[tuple[str, int]]
-    """Aggregator and token, by slice."""
+    """The aggregator's name and token of each slice."""
     sketch: Doubles
     squared_norms: Doubles
     tensor_sketches: Floats
@@ -44,7 +44,7 @@ class Contribution:
 
 @dataclass(frozen=True)
 class SealDecision:
-    """Seal now, or wait for an event but no longer than `wait_seconds`."""
+    """Whether to seal now. If not, the caller waits for an event, but no longer than `wait_seconds`."""
 
     should_seal: bool
     reason: str
@@ -52,9 +52,10 @@ class SealDecision:
 
 
 def estimate_deadline(headers: list[ContributionHeader], added_steps: int = 0) -> float:
-    """Returns the deadline of a round with `added_steps` more steps than that of `headers`.
+    """Returns the deadline in seconds for a round with `added_steps` more steps than the round of `headers`.
 
-    It follows the fast workers, so that few idle, but stays close to the median, which a minority cannot move.
+    The deadline follows the fast workers, so that few idle, but stays close to the median, which a minority cannot
+    move.
     """
     times = sorted(header.projected_seconds + added_steps * header.loop_seconds / header.steps for header in headers)
     seconds = max(times[int(FAST_WORKER_FRACTION * len(times))], MIN_MEDIAN_FRACTION * statistics.median(times))
@@ -81,7 +82,7 @@ class RoundState:
         self.contributions: dict[int, Contribution] = {}
         self.refusals: dict[int, str] = {}
         self.forked_workers: set[int] = set()
-        """Those that claim to have verified a commit that this history lacks."""
+        """The workers that claim to have verified a commit that this history lacks."""
         self.discarded_nonces: dict[int, dict[int, str]] = {}
         """By worker and slice index: the nonce of a slice that was discarded and has not been sent again."""
         self.has_changed_discards = False
@@ -103,11 +104,11 @@ class RoundState:
         return bool(self._receipts)
 
     def limit_to_fixed_deadline(self, seconds: float) -> float:
-        """Returns the part of `seconds` that is within a fixed deadline, and 0 if the deadline follows the workers."""
+        """Returns `seconds` capped at the fixed deadline, or 0 if the deadline is adaptive."""
         return min(seconds, self._deadline_seconds or 0) if self.config.run.deadline_seconds else 0.0
 
     def set_placement(self, placement: Placement, now: float) -> None:
-        """Forgets what lost or restarted aggregators held, and gives the affected workers time to send it again."""
+        """Forgets the slices on lost or restarted aggregators, and gives the affected workers time to resend them."""
         previous = self.placement
         self.placement = placement
         lost = {name for name, _ in previous.incarnations.items() - placement.incarnations.items()}
@@ -119,7 +120,7 @@ class RoundState:
             self._resend_until = now + RESEND_SECONDS
 
     def add_receipt(self, aggregator: str, receipt: Receipt, now: float) -> None:
-        """Notes that `aggregator` holds a slice."""
+        """Records that `aggregator` holds a slice."""
         if receipt.header.round == self.number and receipt.worker < self.config.worker_count:
             self._receipts.setdefault(receipt.worker, {})[receipt.slice_index, aggregator] = receipt
             self._assemble_contribution(receipt.worker, now)
@@ -128,20 +129,24 @@ class RoundState:
                 self.has_changed_discards = True
 
     def add_refusal(self, aggregator: str, refusal: Refusal) -> int | None:
-        """Notes a refusal. Returns the token of a slice to discard, if a restarted worker is blocked by its own."""
+        """Records a refusal.
+
+        Returns the token of a slice to discard if that slice blocks its restarted worker's upload.
+        """
         self.refusals[refusal.worker] = refusal.reason
         if refusal.reason != "duplicate" or refusal.round != self.number or refusal.worker in self.contributions:
             return None
         receipt = self._receipts.get(refusal.worker, {}).pop((refusal.slice_index, aggregator), None)
         if receipt is None:
             return None
-        # The refused upload can be a predecessor's late one, and the discarded slice that of the live process.
+        # The refused upload may be a late one from the worker's previous process, and the discarded slice that of its
+        # live process, which must then resend it.
         self.discarded_nonces.setdefault(refusal.worker, {})[refusal.slice_index] = receipt.header.nonce
         self.has_changed_discards = True
         return receipt.token
 
     def set_hosts(self, hosts: Mapping[int, str], now: float) -> None:
-        """From now on only the slices that these hosts have uploaded count, and none of any other index."""
+        """From now on a worker's slices count only if `hosts[worker]` has uploaded them."""
         self._hosts = hosts
         for worker in self._receipts:
             self._assemble_contribution(worker, now)
@@ -151,7 +156,7 @@ class RoundState:
         self._rejected = set(workers), self.config.quorum, contributor_count
 
     def shorten_inherited_deadline(self, now: float) -> None:
-        """For a round that opened before this leader's term: once the median worker has delivered, it is nearly due."""
+        """Shortens the deadline of a round that opened before this term, once the median worker has delivered."""
         if self.config.run.deadline_seconds or self._deadline_seconds is None or self.deadline_at is None:
             return
         if len(self.contributions) > self.config.undrained_count // 2:
@@ -159,7 +164,10 @@ class RoundState:
             self.deadline_at = min(self.deadline_at, due_at)
 
     def check_seal(self, now: float, connected: Set[int], expected: Set[int]) -> SealDecision:
-        """Returns whether to seal. The round waits, up to the deadline and a grace, only for `expected` workers."""
+        """Returns whether to seal.
+
+        The round waits only for `expected` workers, up to the deadline and a grace period.
+        """
         quorum = self.config.quorum
         count = len(self.contributions)
         self._set_deadline(now, connected)
@@ -176,8 +184,8 @@ class RoundState:
         reason = f"{count} contributions; waiting for {outstanding_count or 'starting'} more workers"
         if self.deadline_at is None or self._deadline_seconds is None:
             return SealDecision(False, reason)
-        # Each delivery restarts the grace, so a congested site is not cut off; but not the last f, which could be
-        # hostile and would stretch every round.
+        # Each delivery restarts the grace period, so that a congested site is not cut off. The last f deliveries do
+        # not, since they could be hostile and would prolong every round.
         times = sorted(contribution.delivered_at for contribution in self.contributions.values())
         rank = min(count, max(quorum, count + outstanding_count - self.config.byzantine_count))
         grace = max(MIN_GRACE_SECONDS, GRACE_FRACTION * self._deadline_seconds)
@@ -189,7 +197,7 @@ class RoundState:
         )
 
     def _set_deadline(self, now: float, connected: Set[int]) -> None:
-        """Starts the clock once a quorum is there to train. Without an estimate, the first deliveries give one."""
+        """Sets `deadline_at` once a quorum is connected. Without an earlier estimate, the first deliveries give one."""
         if not self._is_estimating:
             assert self._deadline_seconds is not None
             if self.deadline_at is None and len(connected | self.contributions.keys()) >= self.config.quorum:
@@ -198,7 +206,7 @@ class RoundState:
             self._deadline_seconds = estimate_deadline([member.header for member in self.contributions.values()])
             due_at = now + (DEADLINE_FACTOR - 1) * self._deadline_seconds + DEADLINE_SLACK_SECONDS
             self.deadline_at = min(self.deadline_at or due_at, due_at)
-            # f workers can be the median of fewer deliveries.
+            # With at most 2f deliveries, f hostile workers can determine the median.
             self._is_estimating = len(self.contributions) <= 2 * self.config.byzantine_count
 
     def _describe_absences(self, connected: Set[int]) -> str:

@@ -12,11 +12,11 @@ from pullpush.server.coordinator.audits.history import AuditHistory
 
 @dataclass(frozen=True)
 class RuleState:
-    """The state after the attempt `attempt_id`. Without arguments, that before round 1 or after all copies are lost."""
+    """The rule's state after `attempt_id`. The default is the empty state, for round 1 or after all copies are lost."""
 
     attempt_id: AttemptId | None = None
     content: Bytes = field(default_factory=lambda: np.zeros(0, np.uint8))
     delta: StateDelta = field(default_factory=lambda: StateDelta(b""))
-    """What turns the previous state into `content`, if this leader has computed it."""
+    """The delta from the previous state to `content`, if this leader has computed it."""
     history: AuditHistory | None = None
-    """In an audited run: `content` as an object, if this leader has computed it."""
+    """In an audited run: the decoded `content`, if this leader has computed it."""

@@ -7,10 +7,11 @@ from pullpush.config import Config
 
 
 def find_outvoted_workers(digests: Mapping[int, str], config: Config) -> set[int]:
-    """Takes a round's `schedule_digest` by worker. Returns those that at least half of the voters contradict.
+    """Returns the workers whose `schedule_digest` in `digests` at least half of the voters contradict.
 
-    Only digests with the same text before any colon are compared, but the text after a "|" among all that have one.
-    The opponents must be more than f. One suffices only if the quorum needs all, so that it could stop the run anyway.
+    Whole digests are compared only if they have the same prefix before any colon. The suffix after a "|" is compared
+    among all digests that have one. The opponents must be more than f. A single opponent suffices only if the quorum
+    needs every worker, since that opponent could stop the run anyway.
     """
     suffixes = {worker: digest.partition("|")[2] for worker, digest in digests.items()}
     return _compare_digests(digests, config) | _compare_digests(suffixes, config)

@@ -23,13 +23,13 @@ CONFIRMATION_COUNT = 2
 """A finding needs this many consecutive measurements that all show it."""
 CLEAR_FACTOR = 20
 UNCLEAR_CONFIRMATION_COUNT = 6
-"""For a server that is less than CLEAR_FACTOR times slower, as a busy one can be for some seconds."""
+"""The measurements needed if a server is less than CLEAR_FACTOR times slower, as a busy server can briefly be."""
 
 
 async def _probe_server(
     transport: Transport, witness: ServerSpec | None, target: ServerSpec, load: Load
 ) -> ProbeResult | None:
-    """Returns None unless both servers answer."""
+    """Makes `witness` measure `target`. Returns None unless both answer."""
     with contextlib.suppress(*TRANSIENT_ERRORS):
         if witness:
             order = ProbeOrder(target.name, load.byte_count)
@@ -49,7 +49,7 @@ async def _measure_rates(transport: Transport, servers: Sequence[ServerSpec], lo
 async def _compare_server(
     transport: Transport, suspect: ServerSpec, rates: dict[ServerSpec, float], suspects: Set[str], load: Load
 ) -> SlowServer | None:
-    """Returns the measurement if the best of several probes of `suspect` is slower than the worst of a substitute."""
+    """Returns a finding if the best of several probes of `suspect` is slower than the worst probe of a substitute."""
     if not (comparison := plan_comparison(suspect, rates, suspects)):
         return None
     witness, substitute = comparison
@@ -74,11 +74,11 @@ async def _compare_server(
 async def find_slow_servers(
     transport: Transport, servers: Sequence[ServerSpec], load: Load
 ) -> AsyncIterator[tuple[str, SlowServer]]:
-    """Yields the slow ones among `servers`. The coordinators come last, since a slow leader's term then ends."""
+    """Yields each slow server's name and finding. Coordinators come last, since a slow leader's term then ends."""
     rates = await _measure_rates(transport, servers, load)
     suspects = [server for server, rate in rates.items() if load.is_slower(rate, max(rates.values()))]
     names = {server.name for server in suspects}
-    # One at a time, since they may share a link.
+    # The suspects are probed sequentially, since they may share a link.
     for suspect in sorted(suspects, key=lambda server: (server.role != "aggregator", rates[server])):
         if finding := await _compare_server(transport, suspect, rates, names, load):
             del rates[suspect]
@@ -94,7 +94,7 @@ async def has_recovered(
     if not (own := await _probe_server(transport, comparison.witness, target, load)):
         return False
     reference_rate = finding.substitute_rate
-    # The substitute may have slowed since. Its probe is the expensive one, so it waits for an improvement.
+    # The substitute may have slowed since the finding. Probing it is expensive, so that waits until `target` improves.
     is_unclear = own.rate > RECOVERED_FACTOR * finding.rate and load.is_slower(
         own.rate, reference_rate, RECOVERED_FACTOR
     )
@@ -106,7 +106,7 @@ async def has_recovered(
 async def check_pairs(transport: Transport, pairs: Iterable[tuple[str, str]]) -> dict[tuple[str, str], bool]:
     """Returns whether the first server of each pair reaches the second.
 
-    It leaves out a failed pair unless both servers answer this one promptly, as they do not if they are overloaded.
+    A failed pair is omitted unless both servers answer the leader promptly, which an overloaded server does not.
     """
     targets: dict[str, list[str]] = {}
     for source, target in pairs:

@@ -1,4 +1,7 @@
-"""Pure decisions on which servers are slow or cut, and on who measures whom. See journal/slow-hosts.md."""
+"""Pure decisions on which servers are slow or cut off, and on which server measures which.
+
+See journal/slow-hosts.md.
+"""
 
 import statistics
 from collections import Counter, deque
@@ -13,7 +16,7 @@ RECOVERED_FACTOR = 2
 """A substitute carries twice its own load, so a server that is less than twice as slow is worth using."""
 MIN_DELAY_SECONDS = 0.5
 MIN_DELAY_FRACTION = 0.1
-"""Of a round. A server that adds less than this, or than MIN_DELAY_SECONDS, is not slow at any rate."""
+"""A server that delays a round by less than this fraction, or than MIN_DELAY_SECONDS, never counts as slow."""
 SUSTAINED_UPLOAD_SECONDS = 2.0
 THROUGHPUT_FRACTION = 0.9
 RECOVERY_CHECK_COUNT = 3
@@ -21,7 +24,7 @@ MAX_RECOVERY_CHECK_COUNT = 96
 
 
 class Load(NamedTuple):
-    """What an aggregator exchanges with its workers in a round, and how long they train."""
+    """The bytes that an aggregator exchanges with its workers in a round, and the workers' training time."""
 
     byte_count: int
     round_seconds: float
@@ -34,7 +37,7 @@ class Load(NamedTuple):
 
 
 class Comparison(NamedTuple):
-    """`witness` measures a suspect and `substitute`, over paths of which the suspect's is not the longer one."""
+    """`witness` measures both a suspect and `substitute`. Its path to the suspect is never the longer of the two."""
 
     witness: ServerSpec
     substitute: ServerSpec
@@ -48,7 +51,7 @@ def select_witness(target: ServerSpec, servers: Sequence[ServerSpec]) -> ServerS
 
 
 def plan_comparison(suspect: ServerSpec, rates: Mapping[ServerSpec, float], suspects: Set[str]) -> Comparison | None:
-    """Returns None if there are too few hosts to tell a slow server from a slow witness."""
+    """Selects the servers for measuring `suspect`, or None if too few hosts exist to rule out a slow witness."""
     others = [server for server in rates if server.host != suspect.host]
     others.sort(key=lambda server: (server.site != suspect.site, -rates[server]))
     witnesses = sorted(others, key=lambda server: server.name in suspects)
@@ -62,7 +65,7 @@ def plan_comparison(suspect: ServerSpec, rates: Mapping[ServerSpec, float], susp
 def is_host_bottleneck(finding: SlowServer, peak_upload_rate: float, load: Load) -> bool:
     """Returns whether an aggregator's workers upload slowly too, or no longer upload at all.
 
-    If not, what is slow is the link between the sites, which a borrowed aggregator would load more.
+    If not, the bottleneck is the link between the sites, and using another site's aggregator would add to its load.
     """
     if peak_upload_rate < RECOVERED_FACTOR * finding.rate:
         return True
@@ -75,9 +78,9 @@ def is_host_bottleneck(finding: SlowServer, peak_upload_rate: float, load: Load)
 def select_cut_aggregators(
     aggregators: Collection[ServerSpec], cuts: Set[tuple[str, str]], leader_site: str
 ) -> tuple[dict[str, list[str]], bool]:
-    """Returns the aggregators to avoid, each with those that it is cut from, and whether other cuts remain.
+    """Returns the aggregators to avoid, each with the peers that it cannot reach, and whether other cuts remain.
 
-    Those that remain are between other sites than `leader_site`, so owners in `leader_site` bypass them.
+    The remaining cuts are between sites other than `leader_site`, so owners in `leader_site` bypass them.
     """
     sites = {server.name: server.site for server in aggregators}
     pairs = {frozenset(pair) for pair in cuts if sites.keys() >= set(pair)}
@@ -96,27 +99,27 @@ def select_cut_aggregators(
 
 
 class ThroughputHistory:
-    """The recent rounds' throughput. Workers can lower it, so a drop starts probes and decides nothing."""
+    """The recent rounds' throughput. Hostile workers can lower it, so a drop only triggers probes."""
 
     def __init__(self) -> None:
         self._values: deque[float] = deque(maxlen=9)
 
     def add_round(self, throughput: float) -> bool:
-        """Returns whether `throughput` is the first, or clearly below the recent median."""
+        """Records `throughput`, and returns whether it is the first value or clearly below the recent median."""
         has_dropped = not self._values or throughput < THROUGHPUT_FRACTION * statistics.median(self._values)
         self._values.append(throughput)
         return has_dropped
 
 
 class RecoveryChecks:
-    """Counts consecutive passed checks. Each further finding about the same key needs twice as many."""
+    """Counts consecutive passed checks. Each repeated finding about a key doubles the count that recovery needs."""
 
     def __init__(self) -> None:
         self._passed_counts = Counter[Hashable]()
         self._recovery_counts = Counter[Hashable]()
 
     def add_check(self, key: Hashable, has_passed: bool | None) -> bool:
-        """Returns whether the server or the cut `key` has now recovered."""
+        """Records a check of the server or the cut `key`, and returns whether `key` has now recovered."""
         self._passed_counts[key] = self._passed_counts[key] + 1 if has_passed else 0
         if self._passed_counts[key] < min(RECOVERY_CHECK_COUNT << self._recovery_counts[key], MAX_RECOVERY_CHECK_COUNT):
             return False

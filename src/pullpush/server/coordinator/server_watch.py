@@ -1,4 +1,16 @@
-"""Finds the servers that answer but are slow or cut, and treats them as lost. See journal/slow-hosts.md."""
+"""Finds the servers that answer but are slow or cut, and treats them as lost. See journal/slow-hosts.md.
+
+A survey starts when a round is overdue, lacks a tenth of the connected workers or has a tenth less throughput than
+usual, and after SURVEY_INTERVAL_SECONDS. A server on a third host then probes each suspect and a substitute with the
+same role; `server_verdicts` has the thresholds. Workers can cause a survey, but cannot change its result, since their
+bytes count toward the probed server's rate. A uniformly slow site or fleet gives no finding.
+
+After a failed attempt, the aggregators ping those of the other sites. One that cannot reach some that its site's other
+aggregators do reach is avoided. If two whole sites are cut from each other, the leader's site owns all slices.
+
+Findings are rechecked every RECHECK_SECONDS, and the next leader inherits them. A slow server is still used if no other
+can do its job, or if a round is open STALL_SECONDS after its deadline.
+"""
 
 import asyncio
 import contextlib
@@ -28,9 +40,9 @@ from pullpush.server.coordinator.server_verdicts import (
 from pullpush.server.coordinator.term import Term
 
 SURVEY_INTERVAL_SECONDS = 300.0
-"""The longest time between two surveys, which finds a server that has slowed gradually."""
+"""The longest time between two surveys (probes of all servers), so that a gradual slowdown is found."""
 SURVEY_PAUSE_FACTOR = 4
-"""After a survey without a finding, the next waits this multiple of its duration, since workers can cause surveys."""
+"""After a survey without a finding, the next waits for this multiple of its duration. Workers can trigger surveys."""
 OVERDUE_FACTOR = 1.25
 RECHECK_SECONDS = 5.0
 STALL_SECONDS = 30.0
@@ -45,7 +57,7 @@ def _describe_slow_server(finding: SlowServer) -> str:
 
 
 class ServerWatch:
-    """Keeps `eligibility.findings` current during one term. A leader that is among them yields."""
+    """Keeps `eligibility.findings` current during one term. A leader that is found slow yields."""
 
     def __init__(self, term: Term, collector: Collector, eligibility: Eligibility) -> None:
         self._term = term
@@ -60,7 +72,7 @@ class ServerWatch:
         self._apply_findings()
 
     async def run(self) -> None:
-        """Never returns."""
+        """Probes the servers and rechecks the findings. Never returns."""
         await race(self._watch_rounds(), self._run_surveys(), self._watch_attempts(), self._recheck_findings())
 
     def _list_servers(self) -> list[ServerSpec]:
@@ -111,7 +123,7 @@ class ServerWatch:
                 await asyncio.sleep(min(SURVEY_PAUSE_FACTOR * (time.monotonic() - started_at), RECHECK_SECONDS))
 
     async def _survey_servers(self) -> bool:
-        """Returns whether it has found a slow server."""
+        """Probes all servers, and returns whether any was found slow."""
         has_found = False
         async for name, finding in find_slow_servers(self._transport, self._list_servers(), self._estimate_load()):
             has_found = True
@@ -127,9 +139,11 @@ class ServerWatch:
                 lambda: collector.abandoned_count and (collector.state.number, collector.abandoned_count) != checked  # noqa: B023
             )
             checked = collector.state.number, collector.abandoned_count
-            if not collector.exchange.is_pinned:  # Probably a lost aggregator, so the next attempt goes first.
+            # An aggregator was probably lost, so the next attempt runs before the probes.
+            if not collector.exchange.is_pinned:
                 await asyncio.sleep(EXCHANGE_SLACK_SECONDS)
-            # Not only the live ones, since the link to the aggregator that reported the failure may be closed.
+            # Includes aggregators that are not live, since the link to the aggregator that reported the failure may be
+            # closed.
             cuts = await find_cuts(self._transport, self._list_fast_aggregators())
             await self._change_findings(lambda old: replace(old, cuts=old.cuts | cuts))  # noqa: B023
 
@@ -143,7 +157,7 @@ class ServerWatch:
             findings, checks = self._eligibility.findings, self._recovery_checks
             results = await check_pairs(self._transport, findings.cuts)
             names = self._term.config.servers.keys()
-            healed = {
+            recovered_cuts = {
                 pair for pair in findings.cuts if not names >= set(pair) or checks.add_check(pair, results.get(pair))
             }
             recovered = set(findings.slow_servers.keys() - names)
@@ -155,12 +169,12 @@ class ServerWatch:
             await self._change_findings(
                 lambda old: ServerFindings(
                     {name: finding for name, finding in old.slow_servers.items() if name not in recovered},  # noqa: B023
-                    old.cuts - healed,  # noqa: B023
+                    old.cuts - recovered_cuts,  # noqa: B023
                 )
             )
 
     async def _change_findings(self, change: Callable[[ServerFindings], ServerFindings]) -> None:
-        """Tells the standbys first, since a finding about this coordinator ends its term."""
+        """Applies `change`, and informs the standbys first, since a finding about this coordinator ends its term."""
 
         async def send_findings(name: str) -> None:
             with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):

@@ -52,12 +52,12 @@ _logger = logging.getLogger(__name__)
 
 
 class Coordinator(Service):
-    """Needs nothing from its disk."""
+    """The coordinator process, which needs no state from its disk."""
 
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
         if config.algorithm.rule == "audited":
-            read_audit_secret(config)  # A standby must not find out at a failover that its copy is damaged.
+            read_audit_secret(config)  # Fails at start-up on a damaged secret, instead of at a failover.
         self._term: Term | None = None
         self._leader: Leader | None = None
         self._manifest: Manifest | None = None
@@ -67,7 +67,7 @@ class Coordinator(Service):
         self._replica_view = ReplicaView(config, {})
         self._is_elected = False
         self._paused_at = math.inf
-        """When a recovery that is still running counts as a pause."""
+        """The time from which an unfinished recovery is reported as a pause."""
         self._confirmation_lock = asyncio.Lock()
         self._confirmed_at = -math.inf
         self._problem = "starting"
@@ -102,7 +102,7 @@ class Coordinator(Service):
         )
 
     async def _read_manifest(self) -> None:
-        """Lets a standby that started with wrong fixed settings adopt the corrected cluster file."""
+        """Reads the manifest, so that a standby with wrong fixed settings can adopt a corrected cluster file."""
         source = ReplicaSource(self.transport, self.spec.site)
         while self._manifest is None:
             await asyncio.sleep(POLL_SECONDS)
@@ -111,8 +111,8 @@ class Coordinator(Service):
                     self._manifest = (await source.read_record(0)).manifest
 
     async def _poll_replicas(self) -> None:
-        """Lets a standby learn the servers, and the membership by which it admits workers."""
-        source = ReplicaSource(self.transport)  # So that these calls do not queue with those of a term.
+        """Polls the replicas, so that a standby knows the servers and the membership by which it admits workers."""
+        source = ReplicaSource(self.transport)  # A separate source, so that these calls do not queue behind a term's.
         while True:
             view = self._replica_view = await source.read_view()
             membership = view.find_membership(view.newest_head)
@@ -175,13 +175,14 @@ class Coordinator(Service):
                     _logger.error("%s", error)
                 self._problem = str(error)
                 self._eligibility.config_error = self.transport.config.document, str(error)
-                # One host's file does not fail a run that another coordinator may continue.
+                # An error in one host's file does not fail the run while another coordinator may continue it.
                 self._failure = None if self._eligibility.watch.has_eligible_peer(must_answer=False) else str(error)
                 await asyncio.sleep(1)
 
     async def _run_term(self, epoch: int) -> None:
         self._replicas = ReplicaGroup(self.transport)  # No two terms may share a ballot.
-        for aggregator in self.config.get_servers("aggregator"):  # The links then need no handshakes.
+        # Opens the connections early, so that the links need no handshakes.
+        for aggregator in self.config.get_servers("aggregator"):
             start_task(self.transport.exchange_servers(aggregator.name))
         run, membership, view = await self._recover_run(epoch)
         self._failure = None
@@ -207,8 +208,8 @@ class Coordinator(Service):
     async def _confirm_leadership(self) -> None:
         """Raises UnavailableError unless this coordinator still led at some time after the call began.
 
-        A restarted worker has no high-water mark, so a deposed leader could give it an older round. Callers that wait
-        together share one read of the log and of the replicas, which would show a rollback of the log.
+        A restarted worker has no high-water mark, so a deposed leader could give it an older round. Concurrent callers
+        share one read of the log and of the replicas; the replicas would reveal a rollback of the log.
         """
         called_at = time.monotonic()
         async with self._confirmation_lock:
@@ -236,7 +237,8 @@ class Coordinator(Service):
         return await self._subscriptions.serve_worker(self._authorize_worker(call), self.get_host(call), call)
 
     async def _handle_join(self, call: Call, known: AttemptId | None) -> JoinReply:
-        await self._confirm_leadership()  # A worker exits at a refusal, so no outdated roster may give one.
+        # A refused worker exits, so a deposed leader must not refuse it by an outdated roster.
+        await self._confirm_leadership()
         worker = self._authorize_worker(call)
         leader = self._get_leader()
         if known:
@@ -250,7 +252,7 @@ class Coordinator(Service):
         )
 
     async def _handle_auditors_ready(self, call: Call, _: None) -> bool:
-        """Waits, since a fleet that repeated `/join` throughout the auditors' self-test would saturate this process."""
+        """Long-polls until the auditors are ready. Workers that retried `/join` instead would saturate this process."""
         worker, leader = self._authorize_worker(call), self._get_leader()
         for _check in range(_AUDITOR_CHECK_COUNT):
             audits = leader.collector.audits
@@ -273,7 +275,7 @@ class Coordinator(Service):
         )
 
     async def _handle_announcement(self, call: Call, _: None) -> Announcement:
-        """A host's launcher names no index, since a spare has none."""
+        """Returns the announcement. A host's launcher sends no worker index, since a spare has none."""
         leader = self._get_leader()
         if call.peer.is_host and WORKER_HEADER not in call.request.headers:
             if call.peer.name in leader.term.run.revocations:
@@ -282,7 +284,7 @@ class Coordinator(Service):
         return leader.collector.get_announcement(self._authorize_worker(call))
 
     async def _handle_finished(self, call: Call, _: None) -> bool:
-        """Answers a revoked worker too, since its launcher may have others."""
+        """Long-polls for the final round. A revoked worker gets an answer too, since its launcher may run others."""
         return await self._subscriptions.wait_for_final_round(routes.FINISHED_TIMEOUT_SECONDS)
 
     async def _handle_status(self, call: Call, _: None) -> RunStatus:

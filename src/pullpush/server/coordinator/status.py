@@ -8,7 +8,7 @@ from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.term import Term
 
 PAUSE_SECONDS = 3.0
-"""A wait this much longer than planned is reported as a pause."""
+"""A wait that exceeds its expected end by this long is reported as a pause."""
 
 
 def create_status(
@@ -20,7 +20,7 @@ def create_status(
     membership_problem: str | None,
     hosts: HostStates,
 ) -> RunStatus:
-    """Returns the status. `round_seconds` is the duration of a recent round, if there was one."""
+    """Returns the status. `round_seconds` is the duration of a recent round, or None before the first."""
     config = term.config
     head = term.run.head.commit
     state, reason = _describe_state(term, collector, is_finished)
@@ -53,7 +53,8 @@ def _describe_state(term: Term, collector: Collector, is_finished: bool) -> tupl
         return "finished" if is_finished else "committing", "the final round is committed"
 
     due_at = collector.sealed_at if term.attempt_id else collector.state.deadline_at
-    if due_at is not None and not collector.abandoned_count:  # A sealed round has no attempt while it is weighed.
+    # A rejected attempt leaves `attempt_id` unset although the round was sealed.
+    if due_at is not None and not collector.abandoned_count:
         due_at = max(due_at, collector.sealed_at)
     is_overdue = due_at is not None and time.monotonic() > due_at + PAUSE_SECONDS
     replica_sets = term.get_replica_sets(term.run.membership)

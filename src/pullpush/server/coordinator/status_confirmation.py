@@ -24,7 +24,7 @@ async def read_confirmed_status(leader: Leader) -> RunStatus:
     view = ReplicaView(term.config, {})
 
     def is_conclusive(partial_view: ReplicaView) -> bool:
-        """The log confirms nothing, since an etcd cluster that was replaced can keep its quorum."""
+        """Only the replicas can confirm the term, since a replaced etcd cluster can keep its quorum."""
         nonlocal view
         view = partial_view
         return view.has_majority(term.knows_head)

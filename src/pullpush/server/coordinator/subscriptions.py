@@ -21,7 +21,7 @@ from pullpush.transport.known_servers import KnownServers
 from pullpush.transport.service import DECODING_ERRORS, Call
 
 BROADCAST_BATCH_SIZE = 128
-"""Subscriptions in one turn of the event loop. A turn for thousands would delay the lease's renewal and the probes."""
+"""The subscriptions to wake per iteration of the event loop. Thousands would delay the lease renewal and the probes."""
 
 
 class _CloseFrame(NamedTuple):
@@ -30,7 +30,7 @@ class _CloseFrame(NamedTuple):
 
 
 class Subscriptions:
-    """One per worker: a new one ends the previous. `get_leader` returns None while this coordinator does not lead."""
+    """Holds one subscription per worker; a new one closes the previous. `get_leader` returns None on a standby."""
 
     def __init__(self, get_leader: Callable[[], Leader | None], known_servers: KnownServers) -> None:
         self._known_servers = known_servers
@@ -41,7 +41,7 @@ class Subscriptions:
         """A live view of the subscribed workers."""
         self._class_votes = ClassVotes()
         self._outdated: dict[int, asyncio.Event] = {}
-        """By subscribed worker: set while it lacks the current announcement."""
+        """An event for each subscribed worker, which is set while the worker lacks the current announcement."""
         self._due_workers: set[int] = set()
         self._broadcast: asyncio.Task[None] | None = None
         self._announced = Signal()
@@ -55,7 +55,7 @@ class Subscriptions:
                 await self._known_servers.changed.wait()
 
     def send_announcement(self, workers: Iterable[int] | None = None) -> None:
-        """Sends the current announcement to `workers`, or to all: nil without a leader."""
+        """Sends the current announcement to `workers`, or to all if None. A standby announces None."""
         self._due_workers.update(self._outdated if workers is None else workers)
         if self._broadcast is None or self._broadcast.done():
             self._broadcast = start_task(self._wake_subscriptions())
@@ -81,7 +81,8 @@ class Subscriptions:
         websocket = await call.accept_websocket(MAX_CLASS_LIST_BYTES)
         if previous := self._superseded.get(worker):
             code = REPLACED_CLOSE_CODE
-            if self._hosts[worker] != host:  # Only the roster decides between two hosts.
+            # The roster, not the order of connections, decides which host has the index.
+            if self._hosts[worker] != host:
                 code = WSCloseCode.OK
             elif call.request.path == RECLAIM_PATH:
                 code = DUPLICATE_CLOSE_CODE if self._get_leader() else WSCloseCode.OK
@@ -124,7 +125,7 @@ class Subscriptions:
     async def _send_announcements(
         self, worker: int, host: str, websocket: web.WebSocketResponse, budget: Budget, is_outdated: asyncio.Event
     ) -> object:
-        granted_round = None  # The first announcement grants nothing, or subscribing again would refill the budget.
+        granted_round = None  # The first announcement grants no budget, or resubscribing would refill it.
         sent_list = sent_announcement = None
         while True:
             is_outdated.clear()
@@ -134,7 +135,7 @@ class Subscriptions:
                 await websocket.send_str(msgspec.json.encode(server_list).decode())
             leader = self._get_leader()
             if leader and leader.collector.hosts.get(worker) != host:
-                return None  # Its next attempt to subscribe gets the reason.
+                return None  # The worker's next subscription is refused with the reason.
             announcement = leader.collector.get_announcement(worker) if leader else None
             if leader and announcement and leader.term.run.head.round != granted_round:
                 if granted_round is not None:

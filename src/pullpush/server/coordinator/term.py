@@ -1,4 +1,4 @@
-"""What the parts of one term of leadership share."""
+"""The state that the components of one term of leadership share."""
 
 import asyncio
 from collections.abc import Callable
@@ -23,7 +23,7 @@ from pullpush.transport.service import Service
 
 @dataclass(kw_only=True)
 class Term:
-    """One epoch of one coordinator."""
+    """The period in which one coordinator leads with one epoch."""
 
     service: Service
     log: CommitLog
@@ -32,9 +32,9 @@ class Term:
     epoch: int
     run: RunState
     membership: Membership = field(init=False)
-    """The committed one, which applies to the open round. `run.membership` is that of the head."""
+    """The committed membership, which applies to the open round. `run.membership` is the head's."""
     shard_checksum: int = field(init=False)
-    """That of `membership`."""
+    """The checksum of `membership.shard_sizes`. Workers reload the sizes when it changes."""
     voters: tuple[str, ...] = field(init=False)
     """The replicas of the head, or of the record that is being committed."""
     membership_callbacks: list[Callable[[], None]] = field(default_factory=list)
@@ -54,20 +54,20 @@ class Term:
         return self.service.config
 
     async def start(self, membership: Membership) -> None:
-        """Commits the membership that the recovery found. It supersedes what a predecessor left on a minority."""
+        """Commits the recovered `membership`, which supersedes any that a predecessor left on a minority."""
         await self._store_membership(membership, self.replicas, ReplicaSets.from_record(self.run.head, self.config))
 
     def end(self) -> None:
-        """Makes every `change_membership` raise UnavailableError. One that was writing may still take effect."""
+        """Makes every `change_membership` raise UnavailableError. A change that was being written may still apply."""
         self.has_ended = True
         for task in self._changes:
             task.cancel()
 
     async def change_membership(self, change: Callable[[Membership], Membership]) -> Membership:
-        """Commits `change(membership)` as the next version, unless it is equal, and returns the new `membership`.
+        """Commits `change(membership)` as the next version, unless nothing changes, and returns the new `membership`.
 
-        It waits while there is no majority, and goes on if the caller is cancelled. It raises what `change` raises,
-        and UnavailableError if the term ends, after which a successor may or may not have the change.
+        Waits while there is no majority, and continues if the caller is cancelled. Raises what `change` raises, and
+        UnavailableError if the term ends, after which a successor may or may not have the change.
         """
         task = start_task(self._commit_change(change))
         self._changes.add(task)
@@ -82,18 +82,20 @@ class Term:
             if self.has_ended:
                 raise UnavailableError(f"epoch {self.epoch} has ended")
             current = self.membership
-            # `pullpush resume` may have given up a list that other processes still have.
+            # The version must exceed that of a server list that `pullpush resume` discarded but other processes still
+            # have.
             known_list = self.service.transport.known_servers.server_list
             generation, version = known_list.position
             changed = replace(change(current), generation=max(current.generation, generation, self.run.generation))
             if changed != current or known_list.get_rank() > ServerList.from_membership(current).get_rank():
                 changed = replace(changed, version=max(current.version, version) + 1)
-                replicas = ReplicaGroup(self.service.transport)  # So that these calls do not queue with the round's.
+                # A separate group, so that these calls do not queue behind the round's.
+                replicas = ReplicaGroup(self.service.transport)
                 replica_sets = ReplicaSets.from_names(self.run.membership.replicas, self.voters)
                 try:
                     await self._store_membership(changed, replicas, replica_sets)
                 except DeposedError as error:
-                    self.has_ended = True  # Another value with the same ballot and version would have no order.
+                    self.has_ended = True  # A second membership with the same ballot and version could not be ordered.
                     raise UnavailableError(str(error)) from None
             return self.membership
 
@@ -109,9 +111,10 @@ class Term:
             callback()
 
     def begin_commit(self, membership: Membership) -> bool:
-        """Returns whether a record with `membership` may be committed now, and if so makes its replicas count.
+        """Returns whether a record with `membership` may be committed now, and if so makes its replicas the voters.
 
-        A record that changes the replicas is what hands the membership to the new ones, so it must have the newest.
+        A record that changes the replicas transfers the membership to the new replicas, so it must have the newest
+        membership.
         """
         if membership.replicas != self.voters and (membership is not self.membership or self._change_lock.locked()):
             return False
@@ -122,15 +125,10 @@ class Term:
         """Returns the replicas that must store a round with `membership`."""
         return ReplicaSets.from_names(self.run.membership.replicas, membership.replicas)
 
-    async def check_leadership(self) -> None:
-        """Raises DeposedError if this term has a successor."""
-        if not await self.log.is_leading(self.epoch):
-            raise DeposedError(f"epoch {self.epoch} has ended")
-
     def knows_head(self, status: ReplicaStatus) -> bool:
-        """Returns whether a replica's head is one that this term has passed or is committing."""
+        """Returns whether a replica's head is a record that this term has committed, inherited or is committing."""
         if not self.run.resumption.knows_generation(status.resumption.generation):
-            return False  # The operator may have given up this term's rounds.
+            return False  # A `pullpush resume` may have discarded this term's rounds.
         if status.log_id > self.log.registered_id or status.promised > self.replicas.ballot:
             return False
         if status.head is None or status.head.position < self.run.head.position:

@@ -17,7 +17,7 @@ from pullpush.transport.client import WEBSOCKET_PING_SECONDS
 from pullpush.transport.service import Service
 
 ISOLATION_SECONDS = 2 * WEBSOCKET_PING_SECONDS
-"""By then, every coordinator has dropped the subscriptions of workers that reach none."""
+"""After this long, every coordinator has dropped the subscriptions of workers that reach no coordinator."""
 _POLL_SECONDS = 1.0
 
 
@@ -32,7 +32,7 @@ def is_peer_preferable(config: Config, own_workers: Set[int], peer_workers: Set[
 
 
 class WorkerIsolation:
-    """`subscribed` is a live view of the workers that are connected to this coordinator."""
+    """Compares this coordinator's workers, the live view `subscribed`, with those of its peers."""
 
     def __init__(self, service: Service, subscribed: Set[int], get_revoked: Callable[[], Set[int]]) -> None:
         self._service = service
@@ -46,7 +46,7 @@ class WorkerIsolation:
         return time.monotonic() > self._detected_at + ISOLATION_SECONDS
 
     async def run(self) -> None:
-        """Never returns."""
+        """Compares the workers every _POLL_SECONDS. Never returns."""
         while True:
             names = {peer.name for peer in self._service.config.get_servers("coordinator")} - {self._service.name}
             is_detected = any(await asyncio.gather(*map(self._compare_with_peer, names)))

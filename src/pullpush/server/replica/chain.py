@@ -25,7 +25,11 @@ _logger = logging.getLogger(__name__)
 
 
 class Chain:
-    """Hold `lock` for every method that changes the chain, and never cancel one: they hand arrays to threads."""
+    """The committed rounds of one replica.
+
+    Hold `lock` while calling a method that changes the chain. Never cancel such a call, since it hands arrays to
+    threads.
+    """
 
     def __init__(self, store: Store, peers: ReplicaSource) -> None:
         self.store = store
@@ -87,7 +91,7 @@ class Chain:
         return self._model
 
     async def _get_model(self) -> HeadModel:
-        """Reloads the model if a skip has overwritten it and then failed."""
+        """Returns the head's model, and reloads it if a failed `_skip_rounds` has overwritten it."""
         assert self._model is not None and self.head is not None
         return self._model if self._model.commit == self.head.commit else await self._load_model(self.head)
 
@@ -107,11 +111,11 @@ class Chain:
         try:
             model_hash = await (await self._get_model()).compute_next_hash(payloads, request.outer_coefficients)
         finally:
-            aggregate_hashes, write_error = await writes  # Neither may outlast the lock.
+            aggregate_hashes, write_error = await writes  # The threads must finish under the lock.
         if write_error:
             raise write_error
         assert isinstance(aggregate_hashes, tuple)
-        self._candidate = attempt, model_hash, payloads  # Only now may a commit rely on the aggregate being stored.
+        self._candidate = attempt, model_hash, payloads  # Set last: a commit relies on a stored aggregate.
         return PrepareReply(model_hash, aggregate_hashes)
 
     async def prepare_rule_state(self, request: RuleStateRequest) -> None:
@@ -139,7 +143,7 @@ class Chain:
     async def _approach_target(self, target: Record) -> None:
         """Skips to the last snapshot before `target` or replays some rounds, whichever transfers fewer bytes.
 
-        If the peers lack those files, it tries the other way.
+        Falls back to the other method if the peers lack the files.
         """
         first_record = await (self.source if self.head else self._peers).read_record(0)
         assert first_record.manifest is not None
@@ -167,9 +171,9 @@ class Chain:
             await self._append_record(record, await anext(aggregates))
 
     async def _skip_rounds(self, first_record: Record, slicing: Slicing, snapshot_round: int, target: Record) -> None:
-        """Makes `snapshot_round` the head, with every record before it, and without their aggregates and snapshots.
+        """Makes `snapshot_round` the head. Stores the earlier records, but not their aggregates and snapshots.
 
-        The snapshot is stored before its record, and that before the others, so `load` needs no skipped file.
+        The order of writes is snapshot, head record, earlier records, so that `load` never needs a skipped file.
         """
         base = self.head or first_record
         records = [base, *await self._peers.read_records(base.round + 1, target.round - 1)]
@@ -180,7 +184,7 @@ class Chain:
         await self.wait_for_snapshot()
         await self._replace_model(first_record).load_snapshot(self.source, head.commit, first_record.commit)
         commits = [record.commit for record in (*skipped, head)]
-        for commit in commits:  # A candidate that lost would pass for the round's aggregate in `find_missing_rounds`.
+        for commit in commits:  # `find_missing_rounds` would mistake an uncommitted candidate for the aggregate.
             self._remove_superseded_files(commit)
         await asyncio.to_thread(self.store.write_record, head)
         try:
@@ -192,7 +196,7 @@ class Chain:
         _logger.info("skipped to the snapshot of round %d; earlier rounds follow in the background", head.round)
 
     async def abandon_head(self) -> None:
-        """Sets the head's record aside, and keeps its other files. For a record that the log forgot."""
+        """Renames the head's record to `.abandoned`, and keeps its other files. For a record that the log has lost."""
         _logger.warning("abandoning the record of round %d: a majority of replicas holds another", self.head_round)
         path = self.store.get_path(self.head_round, "record")
         assert self.head is not None
@@ -237,7 +241,7 @@ class Chain:
         self._remove_superseded_files(commit)
 
     def _remove_superseded_files(self, commit: Commit) -> None:
-        """Removes the candidates that lost to `commit`, and the rule states that it replaces."""
+        """Removes the aggregates of uncommitted attempts up to `commit`, and the rule states that it replaces."""
         self.filter_files.mark_committed(commit.id)
         decided = {attempt_id for attempt_id in self._candidate_files if attempt_id.round <= commit.round}
         self._candidate_files -= decided

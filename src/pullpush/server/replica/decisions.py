@@ -19,7 +19,7 @@ class _Content(msgspec.Struct, frozen=True):
     resumption: Resumption = NO_RESUMPTION
     holds: frozenset[Resumption] = frozenset()
     was_held: bool = False
-    """Whether `resumption` replaced its own hold. One that was copied to an empty or old disk did not."""
+    """Whether this replica held its head for `resumption`. False if it copied the resumption from a peer."""
     dropped_generations: frozenset[int] = frozenset()
 
 
@@ -47,18 +47,18 @@ class OperatorDecisions:
 
     @property
     def holds(self) -> frozenset[Resumption]:
-        """The resumptions that may be final on another replica. This one stores no round that they would give up."""
+        """The pending resumptions, which may be final on a peer. This replica stores no round that they discard."""
         return self._content.holds
 
     @property
     def held_generations(self) -> tuple[int, ...]:
-        """Those of `holds`, and that of `resumption` if this replica held its head for it."""
+        """The generations of `holds`, and of `resumption` if this replica held its head for it."""
         held = (*self.holds, self.resumption) if self._content.was_held else self.holds
         return tuple(resumption.generation for resumption in held)
 
     @property
     def dropped_generations(self) -> frozenset[int]:
-        """Those of the resumptions that `replace_resumption` has replaced."""
+        """The generations of the resumptions that `replace_resumption` has replaced."""
         return self._content.dropped_generations
 
     def is_new(self, revoked: Set[Revocation], resumption: Resumption) -> bool:
@@ -70,7 +70,7 @@ class OperatorDecisions:
         self._write_content(self._merge_content(revoked, resumption))
 
     def replace_resumption(self, resumption: Resumption) -> None:
-        """Replaces an overtaken resumption durably."""
+        """Durably replaces a resumption that the run has overtaken. See `ReplicaView.overtaken_generations`."""
         dropped_generations = self.dropped_generations | {self.resumption.generation}
         self._write_content(_Content(self.revoked, resumption, self.holds, dropped_generations=dropped_generations))
 

@@ -1,4 +1,4 @@
-"""A replica's copy of the evaluations, by which the promotion gate holds on every machine."""
+"""A replica's copy of the evaluations, so that the promotion gate applies on every machine."""
 
 import asyncio
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""A replica's copies of the rule's state: that of the newest committed round, and a delta per prepared attempt."""
+"""A replica's copies of the rule's state: the newest committed round's, and a delta per prepared attempt."""
 
 import asyncio
 import contextlib
@@ -21,7 +21,7 @@ _DELTA_SUFFIX = "delta.filter"
 
 
 class FilterFiles:
-    """A committed state is removed only for a newer one, since an empty state restores the attackers' weights.
+    """Stores the rule's states. A committed state is only ever replaced, since an empty state trusts attackers again.
 
     A delta is merged with its parent after the commit, and at the latest before the next delta is stored.
     """
@@ -53,13 +53,13 @@ class FilterFiles:
         """Merges each committed delta. Never returns."""
         while True:
             merged_round = self._committed_round
-            with contextlib.suppress(OSError):  # `write_delta` tries again, and reports it.
+            with contextlib.suppress(OSError):  # `write_delta` retries the merge, and reports the error.
                 async with self._lock:
                     await self._merge_newest()
             await self._committed.wait_until(lambda: self._committed_round != merged_round)  # noqa: B023
 
     async def write_delta(self, attempt_id: AttemptId, delta: StateDelta) -> None:
-        """Stores the state after an attempt. At a RefusedError, the leader sends the whole state."""
+        """Stores the state after an attempt. Raises RefusedError without the parent; the leader then sends it whole."""
         async with self._lock:
             await self._merge_newest()
             if delta.parent_id not in (None, self.newest):
@@ -67,12 +67,12 @@ class FilterFiles:
             await self._write_file(attempt_id, _DELTA_SUFFIX, msgspec.msgpack.encode(delta))
 
     async def read_state(self, attempt_id: AttemptId) -> Bytes:
-        """Returns a stored state. Raises IntegrityError, and no longer offers it, if it is missing or damaged."""
+        """Returns a stored state. If it is missing or damaged, stops offering it and raises IntegrityError."""
         async with self._lock:
             return await self._read_state(attempt_id)
 
     async def add_committed(self, committed: AttemptId, rule_state: Bytes) -> None:
-        """Stores a peer's state of a committed round, unless one of a later round is here."""
+        """Stores a peer's state of a committed round, unless this replica has a later round's."""
         async with self._lock:
             if self.newest is None or self.newest.round < committed.round:
                 await self._write_file(committed, _STATE_SUFFIX, rule_state)
@@ -110,7 +110,7 @@ class FilterFiles:
             raise
 
     async def _merge_newest(self) -> None:
-        """Stores the whole state of `newest`, and removes what it replaces and the attempts that lost."""
+        """Stores the full state of `newest`, and removes the older states and those of uncommitted attempts."""
         newest, committed_round = self.newest, self._committed_round
         if newest is None:
             return

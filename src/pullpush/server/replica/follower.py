@@ -13,9 +13,9 @@ from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 from pullpush.server.commit_log.interface import CommitLog
-from pullpush.server.replica.currency import describe_wait
-from pullpush.server.replica.introductions import send_introductions
+from pullpush.server.replica.peer_discovery import exchange_server_lists
 from pullpush.server.replica.readiness import Readiness
+from pullpush.server.replica.readiness_proofs import describe_wait
 from pullpush.server.replica.remote_copy import wait_for_remote_copy
 from pullpush.server.replica.state import SYNC_SECONDS, ReplicaState
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
@@ -23,7 +23,7 @@ from pullpush.transport.service import Service
 
 
 class Follower:
-    """Makes the changes of `state` that no leader asks for."""
+    """Synchronizes `state` with the peers and the commit log, independently of any leader."""
 
     def __init__(self, service: Service, log: CommitLog, state: ReplicaState) -> None:
         self._service = service
@@ -39,11 +39,11 @@ class Follower:
         return logged.generation if logged else 0
 
     async def run(self) -> None:
-        """Never returns."""
-        await race(self._follow_run(), send_introductions(self._service), self._state.record_heads())
+        """Follows the run, announces the server list to the peers and updates the head marker. Never returns."""
+        await race(self._follow_run(), exchange_server_lists(self._service), self._state.record_heads())
 
     async def _follow_run(self) -> None:
-        """A replica that has diverged stops following."""
+        """Synchronizes periodically until the replica has diverged. Never returns."""
         while not self._state.is_diverged:
             try:
                 await self._synchronize_chain()
@@ -53,7 +53,7 @@ class Follower:
         await asyncio.Future()
 
     async def _synchronize_chain(self) -> None:
-        """Reaches the newest record that the log or a reachable peer has, and becomes ready if that is provably all."""
+        """Catches up with the log and the reachable peers, and becomes ready if provably no later round exists."""
         chain = self._state.chain
         if not chain.is_loaded:
             await self._state.change_chain(self._state.load_chain)
@@ -73,9 +73,9 @@ class Follower:
         if self._log.is_witness and view.log_id != log_id:
             return await self._state.adopt_log(view.log_id)  # `logged` may be from a cluster that was replaced.
         if logged and logged.generation in view.overtaken_generations and not view.list_absent():
-            await self._state.drop_overtaken_resumption(view)  # `logged` is obsolete once every replica has done this.
+            await self._state.drop_overtaken_resumption(view)  # `logged` is obsolete once every replica has dropped it.
         view.check_history(logged)
-        await self._readiness.check_standing(view, logged_revoked)
+        await self._readiness.apply_decisions(view, logged_revoked)
         await self._copy_register(view)
         await self._reach_record(view.newest_head, view)
         if view.is_obsolete(logged):
@@ -89,21 +89,21 @@ class Follower:
         await self._fetch_rule_state(view)
         if failure := view.find_failure(chain.head, logged_failure):
             await self._state.adopt_failure(failure)
-        if sqlite_problem:  # It still copies the peers' rounds, so that its disk names the run's replicas.
+        if sqlite_problem:  # Raised last, so that the replica still copies the rounds that name the run's replicas.
             raise UnavailableError(sqlite_problem)
         if self._state.is_ready:
             return
-        # Without the volatile state, this replica may have adopted a newer log, and lost that with its disk.
+        # Without the volatile state, this replica may have adopted a newer log and then lost that fact with its disk.
         witness_head = logged if is_witnessed and self._state.volatile_file.state else None
-        await self._readiness.prove_currency(view, witness_head)
+        await self._readiness.become_ready_if_current(view, witness_head)
 
     async def _copy_register(self, view: ReplicaView) -> None:
-        """Precedes any copy of a round, so that the directory is not taken for one from an earlier release."""
+        """Copies the Paxos state before any round, or the directory would look like one from an earlier release."""
         state = self._state
         if state.is_ready:
             return await state.merge_register(NO_BALLOT, view.accepted)
         await state.merge_register(view.promised, view.accepted)
-        if volatile := state.volatile_file.state:  # The only ready peer may have missed these.
+        if volatile := state.volatile_file.state:  # The only ready peer may have missed this promise and membership.
             await state.merge_register(volatile.register.promised, volatile.register.accepted)
 
     async def _read_log(self) -> tuple[Record | None, set[Revocation], bool]:
@@ -118,7 +118,7 @@ class Follower:
         return find_newest_record([head, witness_head]), revoked, witness_head is not None
 
     async def _read_logged_failure(self) -> RunFailure | None:
-        """A replica that is not ready may have lost its copy, which the peers that answer may have missed."""
+        """Reads the log's failure unless ready, since this replica may have lost a copy that its peers never had."""
         if not self._state.is_ready:
             with contextlib.suppress(UnavailableError, TimeoutError):
                 async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
@@ -132,7 +132,7 @@ class Follower:
         if chain.head and target.position == chain.head.position:
             holders = [name for name, status in view.statuses.items() if status.head == chain.head]
             if view.replica_sets.has_majority(holders):
-                return  # `target` is an orphan.
+                return  # `target` was never stored on a majority.
         # The leader normally delivers a record first, which saves fetching its aggregate across sites.
         await chain.changed.wait_until(lambda: chain.head_round >= target.round, 0.5 if self._state.is_ready else 0)
 
@@ -149,7 +149,7 @@ class Follower:
             raise
 
     async def _fetch_rule_state(self, view: ReplicaView) -> None:
-        """Copies the rule state of a round that this replica did not prepare, so that it is as durable as the round."""
+        """Copies the rule state of a round that this replica did not prepare, so it is as durable as the round."""
         files = self._state.chain.filter_files
         head_round = self._state.chain.head_round
         offered = [status.filter_id for status in view.valid.values() if status.filter_id]

@@ -15,7 +15,7 @@ from pullpush.storage.store import Store
 
 
 class HeadMarker:
-    """A file in the host's state directory. It needs a bundle's run id, and a missing or damaged file says nothing."""
+    """A file in the host's state directory. It needs a bundle's run id. A missing or damaged file proves nothing."""
 
     def __init__(self, config: Config, name: str) -> None:
         self._path = get_head_marker_path(config, name)
@@ -27,7 +27,7 @@ class HeadMarker:
             self._run_id = (config.credentials_directory / RUN_ID_FILE_NAME).read_bytes()
 
     def is_current(self, head: Record | None) -> bool:
-        """Returns whether `head` needs no recording."""
+        """Returns whether the marker already records `head`, or is disabled."""
         return not self._run_id or (self._is_stored and self.position == (head.position if head else None))
 
     def record_head(self, head: Record | None) -> None:

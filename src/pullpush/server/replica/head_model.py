@@ -23,12 +23,12 @@ class _Snapshot(NamedTuple):
 
 
 class HeadModel:
-    """A round is applied in place after its commit, in the background, once no snapshot reads the state any longer."""
+    """The head's model. A committed round is applied in place, in the background, once no snapshot is reading it."""
 
     def __init__(self, store: Store, slicing: Slicing) -> None:
         self.slicing = slicing
         self.commit: Commit | None = None
-        """The one that it holds, or None before a load has succeeded."""
+        """The commit whose model this object holds, or None before a successful load."""
         self._store = store
         self._state = ModelState(slicing)
         self._next_model = NextModel(self._state)
@@ -62,7 +62,7 @@ class HeadModel:
         return await asyncio.to_thread(self._next_model.compute_hash, payloads, coefficients, is_committed=is_committed)
 
     def advance_round(self, commit: Commit, payloads: list[Bytes]) -> None:
-        """Call it after `compute_next_hash` and, if `commit` has a snapshot, after `wait_for_snapshot`."""
+        """Advances to `commit`. Call it after `compute_next_hash` and, for a snapshot round, `wait_for_snapshot`."""
         assert self._unapplied is None
         self.commit = commit
         self._unapplied = commit, payloads
@@ -111,7 +111,7 @@ class HeadModel:
         self._snapshot = _Snapshot(state, commit, start_task(asyncio.to_thread(apply_and_write)))
 
     async def _restore_snapshot(self, commit: Commit) -> None:
-        """Stores the state as the snapshot of `commit`. On a full disk, a copy of the state becomes the pending one."""
+        """Stores the state as the snapshot of `commit`. On a full disk, keeps a copy as the pending snapshot."""
         try:
             await asyncio.to_thread(write_snapshot, self._store, self._state, commit)
         except OSError:

@@ -12,7 +12,7 @@ from pullpush.storage.model_state import Slicing
 from pullpush.transport.client import Transport
 
 MAX_FETCH_COUNT = 16
-"""Per aggregator. With a connection per slice, the handshakes can outlast their timeout at every retry."""
+"""The most concurrent fetches per aggregator. With a connection per slice, handshakes can time out on every retry."""
 
 
 async def receive_aggregate(transport: Transport, slicing: Slicing, request: PrepareRequest) -> list[Bytes]:

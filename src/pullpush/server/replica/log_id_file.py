@@ -1,4 +1,4 @@
-"""The id of the only commit log that a replica reads, and takes records from."""
+"""The id of the only commit log that a replica reads and accepts records from."""
 
 import contextlib
 from pathlib import Path
@@ -20,6 +20,6 @@ def read_log_id(directory: Path) -> LogId:
 
 
 def write_log_id(directory: Path, log_id: LogId) -> None:
-    """Stores `log_id` if the disk allows it. A failed write equals an old disk, which no restarted replica trusts."""
+    """Stores `log_id`, ignoring errors. A failed write looks like an old disk, which a restart never trusts."""
     with contextlib.suppress(OSError):
         write_checked(directory / _FILE_NAME, [msgspec.json.encode(log_id)])

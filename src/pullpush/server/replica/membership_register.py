@@ -37,7 +37,7 @@ def read_register_state(directory: Path) -> RegisterState | None:
 
 
 class MembershipRegister:
-    """Call the methods that store something in a thread, under the chain's lock."""
+    """The stored Paxos state. Call the methods that write in a thread, under the chain's lock."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -50,7 +50,7 @@ class MembershipRegister:
             raise RefusedError("conflict", f"the leader of epoch {self.state.promised.epoch} has taken over")
 
     def adopt_directory(self, name: str, head: Record | None) -> None:
-        """Dates a directory that has rounds but no state, as from an archive or an earlier release, by its head."""
+        """Infers `ready_move_count` from `head` in a directory from an archive or an earlier release."""
         if self._stored is None and head and self.state.ready_move_count is None:
             self.state = replace(self.state, ready_move_count=head.get_move_count(name))
 
@@ -66,7 +66,7 @@ class MembershipRegister:
         self.state = self._stored = state
 
     def set_state(self, state: RegisterState) -> None:
-        """Like `store_state`, for a full disk too. A failed write equals an old disk, which no replica trusts."""
+        """Like `store_state`, but ignores errors. A failed write looks like an old disk, which no replica trusts."""
         self.state = state
         with contextlib.suppress(OSError):
             self.store_state(state)

@@ -18,7 +18,7 @@ _logger = logging.getLogger(__name__)
 
 
 class MissingRounds:
-    """Copies only files of committed rounds, so it needs no lock on the chain."""
+    """Copies missing rounds from the peers. Their files are committed, so it needs no lock on the chain."""
 
     def __init__(self, rounds: Iterable[int] = ()) -> None:
         self.rounds = set(rounds)
@@ -31,7 +31,7 @@ class MissingRounds:
         self._ranges = None
 
     def discard_rounds(self, rounds: Iterable[int]) -> None:
-        """Call for deleted rounds. The scrub repairs any of their records."""
+        """Stops copying `rounds`, which retention has deleted. The scrub still repairs their records."""
         self.rounds.difference_update(rounds)
         self._ranges = None
 
@@ -42,7 +42,7 @@ class MissingRounds:
         return self._ranges
 
     def describe_problem(self) -> str | None:
-        """Returns None if no round is missing."""
+        """Describes the missing rounds, or returns None if there are none."""
         if not self.rounds:
             return None
         cause = f" ({self._error[1]})" if self._error else ""
@@ -51,9 +51,9 @@ class MissingRounds:
     async def copy_rounds(
         self, source: RepairingSource, slicing: Slicing, wait_for_head: Callable[[], Awaitable[object]] | None = None
     ) -> None:
-        """Tries each round once, after `wait_for_head`.
+        """Tries to copy each missing round once, awaiting `wait_for_head` before each.
 
-        The newest go first, since a missing record is checked against its child.
+        The newest rounds go first, since a missing record is checked against its child.
         """
         remaining = iter(sorted(self.rounds, reverse=True))
 

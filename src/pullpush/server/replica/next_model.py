@@ -30,7 +30,7 @@ class _Piece(NamedTuple):
     start: int
     stop: int
     span: tuple[int, int] | None
-    """Of a parameter: their range in the flat array, with the padding of the last block."""
+    """For a parameter: the piece's range in the flat array, including the padding of the last block."""
 
 
 class NextModel:
@@ -41,9 +41,9 @@ class NextModel:
         self._batches = _plan_batches(state.slicing.layout)
 
     def compute_hash(self, payloads: list[Bytes], coefficients: OuterCoefficients, *, is_committed: bool) -> str:
-        """Unless `is_committed`, refuses a model that is not finite or whose RMS jumps.
+        """Returns the next model's hash. Unless `is_committed`, refuses a non-finite model or a jump of its RMS.
 
-        Only in a calibration round it writes to the state, which it then restores.
+        The state is not modified, except temporarily in a calibration round.
         """
         state, slicing = self._state, self._state.slicing
         if coefficients.rebased_layers is not None:
@@ -92,7 +92,7 @@ class NextModel:
         buffers: Bytes,
         is_committed: bool,
     ) -> tuple[Bytes, float]:
-        """Returns the batch's input of the hash, and the sum of the squares of its untied parameters."""
+        """Returns the bytes that the batch adds to the hash, and the sum of the squares of its untied parameters."""
         layout = self._state.slicing.layout
         spans = sorted(piece.span for piece in batch if piece.span)
         values, positions = self._derive_spans(spans, payloads, coefficients)
@@ -117,9 +117,9 @@ class NextModel:
     def _derive_spans(
         self, spans: list[tuple[int, int]], payloads: list[Bytes], coefficients: OuterCoefficients
     ) -> tuple[Floats, dict[tuple[int, int], int]]:
-        """Returns the next values of ascending ranges of the flat parameters, and where each range is among them."""
+        """Returns the next values of the ascending `spans` of the parameters, and each span's offset in the result."""
         state, slicing = self._state, self._state.slicing
-        runs: list[list[int]] = []  # Adjacent tensors take one step together.
+        runs: list[list[int]] = []  # Adjacent spans are merged into one outer step.
         positions, position = {}, 0
         for start, stop in spans:
             positions[start, stop], position = position, position + stop - start
@@ -177,7 +177,7 @@ def _check_finite(spec: TensorSpec, tensor: Array) -> None:
 
 
 def _check_growth(squared_norm: float, parameters: Floats) -> None:
-    """Workers' updates to such a model could stay finite."""
+    """Refuses a model whose RMS explodes. Workers might not notice, since their updates could stay finite."""
     size = math.sqrt(squared_norm / len(parameters))
     if size > DIVERGED_RMS:
         previous = math.sqrt(_sum_squares(parameters) / len(parameters))

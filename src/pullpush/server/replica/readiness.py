@@ -1,4 +1,4 @@
-"""Decides when a replica starts and stops counting toward a majority. `currency.py` has the proofs."""
+"""Decides when a replica starts and stops counting toward a majority. `readiness_proofs.py` has the proofs."""
 
 import contextlib
 import logging
@@ -14,9 +14,9 @@ from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import check_address
-from pullpush.server.replica.currency import find_missing_proof, has_announced_address
-from pullpush.server.replica.introductions import query_other_servers
-from pullpush.server.replica.state import ReplicaState, is_held_back
+from pullpush.server.replica.peer_discovery import query_other_servers
+from pullpush.server.replica.readiness_proofs import find_missing_proof, has_announced_address
+from pullpush.server.replica.state import ReplicaState, is_blocked_by_hold
 from pullpush.transport.service import Service
 
 _logger = logging.getLogger(__name__)
@@ -35,15 +35,15 @@ def _has_uncounted_move(config: Config, view: ReplicaView) -> bool:
 
 
 class Readiness:
-    """A method that raises has left the replica not ready, or could not store a change."""
+    """Updates `state.is_ready`. If a method raises, the replica is not ready or a change could not be stored."""
 
     def __init__(self, service: Service, state: ReplicaState) -> None:
         self._service = service
         self._state = state
         self._proven_sets: ReplicaSets | None = None
 
-    async def prove_currency(self, view: ReplicaView, witness_head: Record | None) -> None:
-        """Makes the replica ready if it has a proof. It must have reached `view.newest_head` and `witness_head`."""
+    async def become_ready_if_current(self, view: ReplicaView, witness_head: Record | None) -> None:
+        """Makes the replica ready if it is provably current. It must have `view.newest_head` and `witness_head`."""
         if await self._has_proof(view, witness_head):
             self._proven_sets = view.replica_sets
             await self._state.become_ready(self._get_move_count(view))
@@ -51,7 +51,10 @@ class Readiness:
             _logger.info("caught up %s", f"at round {head.round}" if head else "with no round committed")
 
     async def _has_proof(self, view: ReplicaView, witness_head: Record | None) -> bool:
-        """Returns True if this replica may count, and False while it listens to its peers. Raises UnavailableError."""
+        """Returns True if this replica may vote, and False while it waits for its peers' server lists.
+
+        Raises UnavailableError if there is no proof.
+        """
         service = self._service
         if self._state.get_status().is_resumed:
             return True
@@ -60,38 +63,39 @@ class Readiness:
             raise UnavailableError(missing_proof)
         self._state.problem = "starting"
         if not view.has_majority():
-            if not self._has_heard_added_replicas(view):
+            if not self._has_waited_for_added_replicas(view):
                 return False
             await query_other_servers(service)
         is_view_current = view.server_list == service.transport.known_servers.server_list
         return is_view_current and has_announced_address(view, service.name)
 
-    def _has_heard_added_replicas(self, view: ReplicaView) -> bool:
-        """Returns whether replicas that all of `view` have forgotten had time to introduce themselves."""
+    def _has_waited_for_added_replicas(self, view: ReplicaView) -> bool:
+        """Returns whether any added replica that `view` does not know has had time to send its server list."""
         is_new_local_run = view.newest_head is None and _is_local_run(self._service.config)
         return is_new_local_run or all(status.has_heard_peers for status in view.statuses.values())
 
-    async def check_standing(self, view: ReplicaView, logged_revoked: Set[Revocation]) -> None:
-        """Adopts the operator's decisions, and stops being ready if they or a move require it."""
+    async def apply_decisions(self, view: ReplicaView, logged_revoked: Set[Revocation]) -> None:
+        """Adopts the operator's decisions, and clears `is_ready` if a decision or a move requires it."""
         head = self._state.chain.head
-        if view.resumption.gives_up(head) and view.may_be_overtaken:
+        if view.resumption.discards_record(head) and view.may_be_overtaken:
             self._state.is_ready = False
             raise UnavailableError(
-                f"waiting for {', '.join(view.list_absent())} to confirm that `pullpush resume` gave up round "
+                f"waiting for {', '.join(view.list_absent())} to confirm that `pullpush resume` discarded round "
                 f"{self._state.chain.head_round}"
             )
         await self._state.drop_overtaken_resumption(view)
         await self._state.add_decisions(view.revoked | logged_revoked, view.resumption)
         head = self._state.chain.head
-        if head and self._state.decisions.resumption.gives_up(head):
+        if head and self._state.decisions.resumption.discards_record(head):
             await self._leave_history(is_orphan=False)
         for hold in self._state.decisions.holds:
-            # The command makes a resumption final only once a majority hold their heads for it.
-            passed = [name for name, status in view.ready.items() if is_held_back(hold, status.head)]
+            # `resume` makes a resumption final only once a majority hold their heads for it, which these replicas
+            # prevent.
+            passed = [name for name, status in view.ready.items() if is_blocked_by_hold(hold, status.head)]
             if view.replica_sets.intersects_every_majority(passed):
                 await self._state.release_head(hold)
         if self._state.is_ready and head is None and view.replica_sets != self._proven_sets:
-            self._state.is_ready = False  # With no record, its proof counted the replicas of its own cluster file.
+            self._state.is_ready = False  # With no record, the proof used the replicas of this host's cluster file.
             raise UnavailableError("the run has other replicas than this one counted when it started")
         try:
             check_address(self._service.config, self._service.spec)
@@ -106,7 +110,7 @@ class Readiness:
         return view.server_list.resolve_entry(self._service.spec).move_count
 
     async def _leave_history(self, *, is_orphan: bool) -> NoReturn:
-        """Sets the head aside if it is an orphan. Any other superseded history stays on the disk as it is."""
+        """Abandons the head if `is_orphan`. Otherwise marks the replica as diverged, and leaves its disk unchanged."""
         self._state.is_ready = False
         head_round = self._state.chain.head_round
         if is_orphan:
@@ -124,16 +128,18 @@ class Readiness:
         if (head := self._state.chain.head) is None:
             return
         own = await self._state.chain.source.read_record(min(head.round, target.round))
-        rivals: dict[str, Record] = {}
+        conflicts: dict[str, Record] = {}
         for name in view.statuses.keys() - {self._service.name}:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 bounds = own.round, own.round
                 [record] = await self._service.transport.call(name, routes.RECORDS, bounds, idle_seconds=3)
                 if record != own:
-                    rivals[name] = record
-        for name, rival in rivals.items():
-            is_on_majority = view.replica_sets.has_majority([other for other in rivals if rivals[other] == rival])
+                    conflicts[name] = record
+        for name, conflict in conflicts.items():
+            is_on_majority = view.replica_sets.has_majority(
+                [other for other in conflicts if conflicts[other] == conflict]
+            )
             peer_head = view.statuses[name].head
             if is_on_majority or (name in view.valid and peer_head and peer_head.generation > head.generation):
-                has_same_parent = head.round > 0 and rival.commit.parent_attempt == head.commit.parent_attempt
+                has_same_parent = head.round > 0 and conflict.commit.parent_attempt == head.commit.parent_attempt
                 await self._leave_history(is_orphan=own == head and has_same_parent)

@@ -22,7 +22,10 @@ _Result = TypeVar("_Result")
 
 
 async def _report_damage(call: Call, read: Awaitable[_Result]) -> _Result:
-    """A read of a stored round fails only if the file is not copied yet, or is damaged and no peer could replace it."""
+    """Awaits `read`, and turns an error into a "damaged" refusal unless the caller is a replica.
+
+    A read of a stored round fails only if its file is not copied yet, or is damaged and no peer could replace it.
+    """
     try:
         return await read
     except TRANSIENT_ERRORS as error:
@@ -34,7 +37,7 @@ async def _report_damage(call: Call, read: Awaitable[_Result]) -> _Result:
 
 
 class ReplicaReads:
-    """A damaged file is repaired before it is served, unless the caller is another replica."""
+    """Serves stored rounds. A damaged file is repaired before it is served, unless the caller is another replica."""
 
     def __init__(self, chain: Chain, get_status: Callable[[], ReplicaStatus]) -> None:
         self._chain = chain
@@ -50,7 +53,7 @@ class ReplicaReads:
         service.add_route(routes.FILTER, self._handle_filter)
 
     async def _open_source(self, call: Call, round_number: int) -> Source:
-        """Waits briefly for a round. A peer gets only what is intact here, so that repairs cannot form a cycle."""
+        """Waits briefly for a round, and returns its source. A peer's reads are not repaired, to prevent cycles."""
         if call.peer.role == "auditor" and (accepted := self._get_status().accepted):
             get_roster(accepted.membership).check_auditor(call.peer.name)
         is_stored = await self._chain.changed.wait_until(lambda: self._chain.head_round >= round_number, 0.5)
@@ -66,11 +69,11 @@ class ReplicaReads:
         commit = (await _report_damage(call, source.read_record(round_number))).commit
         if commit.attempt != attempt:
             raise RefusedError("not-found", f"round {round_number} was committed by another attempt")
-        # The reader asks another replica, instead of waiting for this one to fetch the file from there.
+        # A missing round fails at once, so the reader asks another replica instead of waiting for this one to fetch it.
         return self._chain.source.local if round_number in self._chain.missing.rounds else source, commit, index
 
     def _check_history(self, call: Call) -> None:
-        """Raises UnavailableError if the rounds may be abandoned ones. Only a blob is requested by its attempt."""
+        """Raises UnavailableError if the rounds may be abandoned. A blob needs no check, as it names its attempt."""
         status = self._get_status()
         if status.is_diverged or not (status.is_ready or call.peer.role == "replica"):
             raise UnavailableError(status.problem or "catching up")
@@ -85,7 +88,7 @@ class ReplicaReads:
     async def _handle_aggregate(self, call: Call) -> Bytes:
         round_number, attempt, index = call.parse_blob()
         if call.peer.role == "replica":
-            # The file is served without a record, which a committed attempt has not always reached. The peer checks
+            # The file is served without a record, which this replica may lack for a committed attempt. The peer checks
             # the hash.
             slicing = self._chain.slicing if self._chain.head else await self._read_slicing()
             return await asyncio.to_thread(self._store.read_candidate, slicing, round_number, attempt, index)

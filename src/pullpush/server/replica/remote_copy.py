@@ -10,7 +10,7 @@ from pullpush.transport.service import Service
 async def wait_for_remote_copy(service: Service, state: ReplicaState, record: Record) -> None:
     """Raises UnavailableError if `record` is new, and storing it could expose a round that only this host holds.
 
-    A peer on this host counts too, since it has passed the same check.
+    A copy on a peer on this host suffices too, since it has passed the same check.
     """
 
     def has_copy(view: ReplicaView) -> bool:

@@ -48,7 +48,7 @@ class RepairingSource(Source):
         self._peers = peers
         self.local = DirectorySource([store])
         self.retention = NO_RETENTION
-        """Only the records of its rounds are verified and repaired."""
+        """The deleted rounds, of which only the records are verified and repaired."""
 
     def _check_retained(self, commit: Commit) -> None:
         if commit.round in self.retention:
@@ -92,9 +92,9 @@ class RepairingSource(Source):
         return routes.RECORDS.decode_reply(payload.data)[0]
 
     def _restore_record(self, record: Record, descendant: Record) -> None:
-        """Does not yield to the event loop, so the chain cannot set rounds aside between the check and the write."""
+        """Writes `record` without yielding to the event loop, so that no round is abandoned after the check."""
         if not self._is_loading and descendant not in (self._get_head(), self._store.find_record(descendant.round)):
-            raise IntegrityError(f"round {descendant.round} was set aside during the repair of round {record.round}")
+            raise IntegrityError(f"round {descendant.round} was abandoned during the repair of round {record.round}")
         with contextlib.suppress(*self._ignored_write_errors):
             self._store.write_record(record)
 
@@ -143,7 +143,7 @@ class RepairingSource(Source):
     def _verify_round(self, slicing: Slicing, round_number: int) -> float:
         """Returns the seconds of CPU and disk time that the reads took.
 
-        Time beyond what a slow disk needs counts as a wait for a core or the GIL, and is left out.
+        Time beyond what a slow disk needs is attributed to waiting for a core or the GIL, and is excluded.
         """
         started_at, initial_cpu_seconds = time.monotonic(), time.thread_time()
         byte_count = 0

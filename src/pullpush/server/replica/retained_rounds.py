@@ -1,4 +1,4 @@
-"""A replica's retention. It changes only files far behind the head, so it needs no lock on the chain."""
+"""Deletes archived rounds from a replica. The files are far behind the head, so this needs no lock on the chain."""
 
 import asyncio
 import contextlib
@@ -31,7 +31,7 @@ class RetainedRounds:
         return True
 
     async def follow_peers(self, peers: ReplicaSource) -> None:
-        """Copies what this replica has missed, or has lost with its disk. Never returns."""
+        """Adopts the peers' retentions that this replica has missed, or has lost with its disk. Never returns."""
         while True:
             await self._chain.changed.wait_until(lambda: self._chain.head)
             for status in (await peers.read_view()).statuses.values():

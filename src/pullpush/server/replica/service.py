@@ -42,7 +42,7 @@ from pullpush.transport.service import Call, Service
 
 SCRUB_PAUSE_SECONDS = 10.0
 _MAX_YIELD_SECONDS = 10.0
-"""A replica that cannot reach the head still copies the rounds that may be on a minority."""
+"""The longest that copying old rounds waits for the head to catch up, since they may be on a minority only."""
 MAX_INLINE_LAG = 8
 """A replica this many rounds behind catches up inside the leader's request; further behind, in the background."""
 
@@ -50,7 +50,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Replica(Service):
-    """After a start it acknowledges nothing, and its head counts for nothing, until it has proof of being current."""
+    """The replica process. After a start it neither acknowledges nor votes until it is provably current."""
 
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
@@ -61,7 +61,7 @@ class Replica(Service):
         self._store = self._chain.store
         self._is_log_confirmed = False
         self._leader_round = -1
-        """The committed round that a leader has named last."""
+        """The round of the last committed record that a leader has sent."""
         self._incarnation = secrets.token_hex(8)
         ReplicaReads(self._chain, self._state.get_status).add_routes(self)
         self._retained = RetainedRounds(self._chain)
@@ -109,13 +109,13 @@ class Replica(Service):
             )
 
     async def _watch_directory(self) -> None:
-        """Raises OSError once the rounds that the status reports are gone. A restart then reads the disk as it is."""
+        """Raises OSError once the rounds directory is moved or deleted. A restart then rereads the disk."""
         while True:
             check_pinned_paths()
             await asyncio.sleep(SYNC_SECONDS)
 
     async def _copy_missing_rounds(self) -> None:
-        """New rounds need the same link, and go first."""
+        """Copies the missing rounds in the background. New rounds use the same link, and have priority."""
         chain = self._chain
 
         async def wait_for_head() -> None:
@@ -256,7 +256,7 @@ class Replica(Service):
                     raise RefusedError("conflict", f"the commit log no longer has round {record.round}")
                 if logged != record:
                     await wait_for_remote_copy(self, self._state, logged)
-                # A lost record can only be a child of the head, so only a new head rules it out.
+                # A lost record can only be a child of the head, so only a new head rules out such a record.
                 is_new_head = logged.round > self._chain.head_round
                 await self._state.advance_chain(logged)
                 self._is_log_confirmed = is_new_head

@@ -1,4 +1,4 @@
-"""What a replica's status reports, and every durable change of it. `Follower` and `Readiness` decide on them."""
+"""A replica's status and its durable changes. `Follower` and `Readiness` decide on the changes."""
 
 import asyncio
 import logging
@@ -23,9 +23,9 @@ from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.decisions import OperatorDecisions
 from pullpush.server.replica.head_marker import HeadMarker
-from pullpush.server.replica.introductions import INTRODUCTION_SECONDS
 from pullpush.server.replica.log_id_file import read_log_id, write_log_id
 from pullpush.server.replica.membership_register import MembershipRegister
+from pullpush.server.replica.peer_discovery import DISCOVERY_SECONDS
 from pullpush.server.replica.stored_failure import StoredFailure
 from pullpush.server.replica.volatile_state import VolatileState, VolatileStateFile
 from pullpush.storage.replica_source import ReplicaSource
@@ -39,20 +39,20 @@ _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
 
 
-def is_held_back(hold: Resumption, record: Record | None) -> bool:
+def is_blocked_by_hold(hold: Resumption, record: Record | None) -> bool:
     """Returns whether a replica that holds its head for `hold` may not store `record`."""
-    return record is not None and (hold.gives_up(record) or not hold.knows_generation(record.generation))
+    return record is not None and (hold.discards_record(record) or not hold.knows_generation(record.generation))
 
 
 class ReplicaState:
-    """Every change of the directory holds the chain's lock."""
+    """The mutable state of one replica. Every change of its directory is made under the chain's lock."""
 
     def __init__(self, service: Service, log: CommitLog) -> None:
         self._service = service
         self._log = log
         directory = service.config.get_data_directory(service.name)
         self.peers = ReplicaSource(service.transport, service.spec.site, excluded=service.name)
-        self.peers.is_given_up = lambda record: self.decisions.resumption.gives_up(record)
+        self.peers.is_discarded = lambda record: self.decisions.resumption.discards_record(record)
         self.chain = Chain(Store(directory), self.peers)
         self.decisions = OperatorDecisions(directory)
         self.register = MembershipRegister(directory)
@@ -68,7 +68,7 @@ class ReplicaState:
         self._is_resume_requested = False
         self._released_generations: set[int] = set()
         self.log_outage_count = 0
-        """How often an etcd member has reported that the log may be rolled back."""
+        """The number of times that an etcd member has reported that the log may be rolled back."""
         self.problem: str | None = "starting"
         self.damage: str | None = None
 
@@ -100,7 +100,7 @@ class ReplicaState:
             proposed_membership=self._propose_membership(),
             file_revision=service.config.run.revision or 0,
             server_list=service.transport.known_servers.server_list,
-            has_heard_peers=self.is_ready or time.monotonic() > self._loaded_at + INTRODUCTION_SECONDS,
+            has_heard_peers=self.is_ready or time.monotonic() > self._loaded_at + DISCOVERY_SECONDS,
             listed_servers=tuple(
                 spec if spec.name != service.name or spec.address == service.spec.address else service.spec
                 for spec in ({service.name: service.spec} | service.config.servers).values()
@@ -109,7 +109,7 @@ class ReplicaState:
         )
 
     def _propose_membership(self) -> Membership | None:
-        """Returns the membership of this host's cluster file, if the run may still need a first one."""
+        """Returns the membership of this host's cluster file, or None once the run has committed a membership."""
         if (head := self.chain.head) and head.membership and head.membership.servers:
             return None
         file_ids = tuple(version.id for version in self._service.transport.known_servers.versions)
@@ -134,7 +134,7 @@ class ReplicaState:
         self._loaded_at = time.monotonic()
 
     async def become_ready(self, move_count: int) -> None:
-        """Makes this replica count. `move_count` is that of its entry in the proof."""
+        """Makes this replica vote. `move_count` is the value of its server entry that the proof used."""
 
         async def store_move_count() -> None:
             await asyncio.to_thread(self.register.set_state, replace(self.register.state, ready_move_count=move_count))
@@ -162,7 +162,8 @@ class ReplicaState:
                     raise RefusedError("conflict", "the operator has resumed the run since this leader took over")
                 raise UnavailableError("the membership follows a `pullpush resume` that this replica does not know")
             state = register.state.merge_state(accepted.ballot, accepted, resumption)
-            is_in_record = head is not None and head.membership == accepted.membership  # A full disk has it too.
+            # Then a full disk has it anyway.
+            is_in_record = head is not None and head.membership == accepted.membership
             await asyncio.to_thread(register.set_state if is_in_record else register.store_state, state)
             self._write_volatile_state()
 
@@ -182,7 +183,7 @@ class ReplicaState:
             await self.run_under_lock(store_state)
 
     def _write_volatile_state(self) -> None:
-        """Only a ready replica creates the state. One that is not ready acknowledges nothing but a log id."""
+        """Updates the volatile state, which only a ready replica creates. Until then it acknowledges only log ids."""
         if self.is_ready:
             self.volatile_file.write_state(VolatileState(self.log_id, self.register.state))
         elif state := self.volatile_file.state:
@@ -247,11 +248,11 @@ class ReplicaState:
                 await asyncio.sleep(SYNC_SECONDS)
 
     async def drop_overtaken_resumption(self, view: ReplicaView) -> None:
-        """Replaces the stored resumption with that of `view`, if that shows it to be overtaken."""
+        """Replaces the stored resumption with `view.resumption` if `view` shows that it was overtaken."""
 
         async def replace_resumption() -> None:
             if self.decisions.resumption.generation in view.overtaken_generations:
-                _logger.warning("dropping a `pullpush resume`, since a majority of the replicas went on without it")
+                _logger.warning("dropping a `pullpush resume`, since a majority of the replicas continued without it")
                 self._is_resume_requested = False
                 await asyncio.to_thread(self.decisions.replace_resumption, view.resumption)
 
@@ -281,12 +282,12 @@ class ReplicaState:
             raise RefusedError("conflict", f"the record is from {log_id}, expected {self.log_id}")
 
     async def hold_head(self, resumption: Resumption) -> None:
-        """Promises durably to store no round that `resumption` gives up."""
+        """Promises durably to store no round that `resumption` discards."""
 
         async def store_hold() -> None:
             if resumption.generation in self._released_generations:
                 raise UnavailableError("this use of `pullpush resume` has already ended")
-            if is_held_back(resumption, self.chain.head) or not self.chain.is_loaded:
+            if is_blocked_by_hold(resumption, self.chain.head) or not self.chain.is_loaded:
                 raise UnavailableError(f"this replica has reached round {self.chain.head_round} meanwhile")
             await asyncio.to_thread(self.decisions.set_holds, self.decisions.holds | {resumption})
 
@@ -303,7 +304,7 @@ class ReplicaState:
         await self.change_chain(remove_hold)
 
     async def resume_run(self, resumption: Resumption) -> None:
-        """Takes the operator's word, in place of a proof, that `resumption.last_round` is the run's head."""
+        """Accepts the operator's decision, instead of a proof, that `resumption.last_round` is the run's head."""
         generations = {known.generation for known in (self.decisions.resumption, *self.decisions.holds)}
         if resumption.generation not in generations:
             raise UnavailableError("this replica no longer holds its head for this use of `pullpush resume`")
@@ -313,12 +314,12 @@ class ReplicaState:
         self._is_resume_requested = True
 
     def check_record(self, record: Record) -> None:
-        """Raises an error if the operator has given up `record`, or may have."""
-        if self.decisions.resumption.gives_up(record):
+        """Raises RefusedError if `pullpush resume` has discarded `record`, and UnavailableError if it may have."""
+        if self.decisions.resumption.discards_record(record):
             raise RefusedError("conflict", f"the operator resumed the run from before round {record.round}")
         if not self.decisions.resumption.knows_generation(record.generation):
             raise UnavailableError(f"round {record.round} follows a `pullpush resume` that this replica does not know")
-        if any(hold.gives_up(record) for hold in self.decisions.holds):
+        if any(hold.discards_record(record) for hold in self.decisions.holds):
             raise UnavailableError(
                 f"the operator is resuming the run from before round {record.round}; if `pullpush resume` was "
                 "interrupted, repeat it with the replicas' newest round"

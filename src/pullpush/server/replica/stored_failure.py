@@ -15,7 +15,7 @@ class _Content(msgspec.Struct, frozen=True):
 
 
 class StoredFailure:
-    """`failure` is None if the file is missing or damaged. The peers and the commit log have copies."""
+    """The stored failure, which is None if its file is missing or damaged. The peers and the commit log have copies."""
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / "failure"
@@ -24,7 +24,7 @@ class StoredFailure:
             self.failure = msgspec.json.decode(read_checked(self._path).data, type=_Content).failure
 
     def is_new(self, failure: RunFailure) -> bool:
-        """Returns whether `failure` belongs to another round than the stored one, or supersedes it."""
+        """Returns whether `failure` belongs to another round than the stored failure, or supersedes it."""
         stored = self.failure
         if stored is None or (stored.head_id, stored.generation) != (failure.head_id, failure.generation):
             return True

@@ -1,4 +1,4 @@
-"""Copies the timings that a replica missed. The leader offers those of a round only once."""
+"""Copies the timings that a replica missed, since the leader sends a round's timings only once."""
 
 import asyncio
 import contextlib
@@ -26,7 +26,7 @@ async def copy_missing_timings(store: Store, peers: ReplicaSource, get_head_roun
         with contextlib.suppress(OSError, UnavailableError):
             stored_rounds = {timings.round for timings in await asyncio.to_thread(store.read_timings)}
             if missing_rounds := set(range(checked_round + 1, last_round + 1)) - stored_rounds:
-                # A peer may have those of a round that was given up. Readers select by the attempt.
+                # A peer may have the timings of a discarded round. Readers select by attempt.
                 if not (copies := {(entry.round, entry.attempt): entry for entry in await peers.read_timings()}):
                     continue
                 for key in sorted(copies):

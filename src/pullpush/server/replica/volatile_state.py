@@ -1,6 +1,6 @@
 """State that outlives a replica's process, but not its launcher. See journal/bugs/loss-1-two-etcd-clusters.md.
 
-It is in an unlinked file, so unlike a disk it cannot return with older content.
+The state is in an unlinked file, so unlike a disk it cannot be restored to older content.
 """
 
 import contextlib
@@ -16,14 +16,14 @@ DESCRIPTOR_VARIABLE = "PULLPUSH_VOLATILE_STATE_FD"
 
 
 class VolatileState(msgspec.Struct, frozen=True):
-    """What a replica has acknowledged, and what a single ready peer may have missed."""
+    """The values that a replica has acknowledged, and that a single ready peer may have missed."""
 
     log_id: LogId
     register: RegisterState
 
 
 class VolatileStateFile:
-    """The launcher's descriptor in DESCRIPTOR_VARIABLE. `state` is None if it is absent, empty or partly written."""
+    """The file that the launcher passes in DESCRIPTOR_VARIABLE. `state` is None if it is absent, empty or partial."""
 
     def __init__(self) -> None:
         self._descriptor = int(os.environ.get(DESCRIPTOR_VARIABLE, -1))

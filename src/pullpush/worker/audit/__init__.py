@@ -1,1 +1,1 @@
-"""A worker's part in replay audits, and the stand-in for the run that a replayed script gets. journal/auditor.md."""
+"""A worker's part in replay audits, and the offline worker that a replayed script gets. journal/auditor.md."""

@@ -1,6 +1,6 @@
 """Limits the two parts of a state that go straight into the next round: the offset and the quantization residual.
 
-A worker resets when its own state is beyond them, so an honest worker never hands such a state to an auditor.
+A worker resets when its own state exceeds the limits, so an honest worker never hands such a state to an auditor.
 """
 
 import math
@@ -10,15 +10,15 @@ from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.worker.state import CarriedState
 
 MAX_DEVIATION_SPREADS = 30.0
-"""Beyond about this deviation, a worker counts as diverged in any run."""
+"""A deviation of about this many spreads makes a worker count as diverged in any run."""
 MAX_RESIDUAL_SPREADS = 4.0
 """About the 4-bit rounding error of an update of 30 spreads."""
 _AUDITOR_TOLERANCE = 1.01
-"""The worker's and the auditor's norms are not summed in the same order."""
+"""The auditor's extra tolerance, since it sums the norms in another order than the worker."""
 
 
 def find_bound_violation(state: CarriedState, settings: ResolvedSettings, spread: float, *, is_own: bool) -> str | None:
-    """Returns which bound `state` exceeds, or None. `spread` is the parent commit's; a spread of 0 gives no scale."""
+    """Returns which bound `state` exceeds, or None. `spread` is the parent commit's; 0 disables the check."""
     if "consensus.squared_deviation" not in state.arrays or spread == 0:
         return None
     claimed_distance = math.sqrt(state.arrays["consensus.squared_deviation"])

@@ -24,18 +24,18 @@ _logger = logging.getLogger(__name__)
 
 
 def describe_difference(own: ReplayEnvironment, other: ReplayEnvironment) -> list[str]:
-    """Returns one text for each entry that differs."""
+    """Returns a description of each entry in which `own` and `other` differ."""
     names = sorted(name for name in own.keys() | other.keys() if own.get(name) != other.get(name))
     return [f"{name} is {own.get(name)!r}, but the auditor's is {other.get(name)!r}" for name in names]
 
 
 class AuditLink:
-    """The training thread calls the methods. States are hashed, stored and sent on other threads."""
+    """A worker's link to the audits. Call it on the training thread; other threads hash, store and send states."""
 
     def __init__(self, thread: LoopThread, connection: Connection, store: StateStore) -> None:
         self.store = store
         self.absorbed_nonce: str | None = None
-        """The nonce of the last round's contribution, if that was sealed and the worker has absorbed its aggregate."""
+        """The nonce of the last round's contribution, if it was sealed and the worker has absorbed the aggregate."""
         self._thread = thread
         self._connection = connection
         self._staging: Future[None] | None = None
@@ -49,12 +49,12 @@ class AuditLink:
 
     @property
     def sealed_nonce(self) -> str | None:
-        """The nonce of this index's newest sealed contribution, from which the next one's state must follow."""
+        """The nonce of this index's newest sealed contribution, from which the next state must follow."""
         return self._connection.announcement.sealed_nonce if self._connection.announcement else None
 
     @record_wait("training")
     def check_environment(self, environment: ReplayEnvironment) -> None:
-        """Raises ConfigError if the worker's auditors have other environments. Before round 1, waits for one."""
+        """Raises ConfigError unless an auditor has `environment`. Before round 1, waits for an auditor's self-test."""
         connection = self._connection
         for join_count in itertools.count(1):
             reply = self._thread.run(connection.join_run())
@@ -75,15 +75,15 @@ class AuditLink:
             )
 
     def start_staging(self, arrays: Mapping[str, Array]) -> None:
-        """See `StateStore.stage_arrays`. They must keep their values until `wait_for_staging` returns."""
+        """Starts `StateStore.stage_arrays` on a thread. Keep `arrays` unchanged until `wait_for_staging` returns."""
         self._staging = self._thread.submit(asyncio.to_thread(self.store.stage_arrays, arrays))
 
     def wait_for_staging(self) -> None:
-        """Returns at once unless `start_staging` is still at work."""
+        """Waits until the work of `start_staging` is done."""
         if self._staging:
             self._staging.result()
 
     def start_saving(self, state: CarriedState, round_number: int, previous_nonce: str) -> Future[str]:
-        """Returns the future of the state's hash. The state is stored by then."""
+        """Starts storing `state` on a thread. Returns a future of its hash, which completes once it is stored."""
         arguments = state, round_number, previous_nonce, self.order.retained_rounds
         return self._thread.submit(asyncio.to_thread(self.store.save_state, *arguments))

@@ -16,7 +16,7 @@ from pullpush.worker.unconnected_arrays import create_arrays
 
 
 class OfflineWorker(ArrayWorker):
-    """Has the attributes of an `ArrayWorker`. A driver moves it from round to round."""
+    """An `ArrayWorker` without a connection, which a driver advances from round to round."""
 
     def __init__(
         self, tensors: Mapping[str, Array], config: Config, specs: tuple[TensorSpec, ...], index: int | None

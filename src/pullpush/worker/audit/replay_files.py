@@ -1,4 +1,4 @@
-"""The files through which an auditor and a replayed script talk. A wrapper may stand between the two processes.
+"""The files through which an auditor and a replayed script communicate, possibly across a wrapper process.
 
 The auditor writes `setup` and starts the script. The script writes `ready` at its first batch, the auditor then `job`,
 and the script `result`.
@@ -29,7 +29,7 @@ class ReplaySetup(Struct, frozen=True, kw_only=True):
 
     input_directory: str
     manifest: Manifest | None = None
-    """None for the continuous process of a self-test, which writes the inputs instead of reading them."""
+    """None in the recording process of a self-test, which writes the inputs instead of reading them."""
 
 
 class ReplayedRound(Struct, frozen=True, kw_only=True):
@@ -41,7 +41,7 @@ class ReplayedRound(Struct, frozen=True, kw_only=True):
 
     @property
     def claim(self) -> ReplayClaim:
-        """Aggregators refuse a contribution to an audited run without one."""
+        """The contribution's replay claim, which aggregators require in an audited run."""
         assert self.contribution.header.replay is not None
         return self.contribution.header.replay
 
@@ -55,10 +55,13 @@ class ReplayJob(Struct, frozen=True, kw_only=True):
     """The only entries of the optimizer's parameter groups that a state may set."""
     sketch_seed: int | None = None
     kind: Literal["audit", "control", "cleared"] = "audit"
-    """Only an audit compares. A control takes a full round from the initial state, which the worker cannot influence.
-    A cleared round takes the worker's steps, with the optimizer's, the scaler's and BatchNorm's initial state."""
+    """The kind of replay:
+    - audit: compares the result with the contribution.
+    - control: takes a full round from the initial state, which the worker cannot influence.
+    - cleared: takes the worker's steps, with the initial state of the optimizer, the scaler and BatchNorm.
+    """
     saves_last_state: bool = False
-    """Whether to add the state that the last round starts from to the inputs."""
+    """Whether to write the last round's starting state to the input directory."""
 
 
 class ReplayResult(Struct, frozen=True, kw_only=True):
@@ -74,7 +77,7 @@ class ReplayResult(Struct, frozen=True, kw_only=True):
 
 
 class Recording(Struct, frozen=True, kw_only=True):
-    """The `result` of a self-test's continuous process."""
+    """The `result` of a self-test's recording process."""
 
     manifest: Manifest
     rounds: tuple[ReplayedRound, ...]
@@ -89,7 +92,7 @@ class Recording(Struct, frozen=True, kw_only=True):
 
 
 def write_message(path: Path, message: object) -> None:
-    """Uses JSON, since MessagePack has no room for the sketch seed."""
+    """Writes `message` as JSON, since the sketch seed exceeds MessagePack's 64-bit integers."""
     write_atomically(path, [msgspec.json.encode(message)])
 
 
@@ -99,7 +102,7 @@ def read_message(path: Path, message_type: type[_Message]) -> _Message:
 
 
 def wait_for_job(directory: Path) -> ReplayJob:
-    """Ends the process if the auditor has deleted `directory`, since a wrapper can shield it from signals."""
+    """Signals readiness and returns the job. Exits if `directory` is deleted, since a wrapper can block signals."""
     (directory / "ready").touch()
     while not (directory / "job").exists():
         if not directory.exists():
@@ -119,7 +122,7 @@ class ReplayInputs:
         return self.directory / f"state-{round_number}.safetensors"
 
     def write_model(self, round_number: int, model: ModelState) -> None:
-        """Uses the snapshot format of round 0, which omits the outer optimizer's state."""
+        """Writes `model` in the snapshot format of round 0, which omits the outer optimizer's state."""
         for _, index in model.slicing.list_snapshot_parts(0):
             write_atomically(self.directory / f"model-{round_number}.{index}", model.get_snapshot_part(0, index))
 

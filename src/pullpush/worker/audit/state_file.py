@@ -1,4 +1,4 @@
-"""A stored state: a safetensors file whose header follows the data, so that arrays can be written as they come.
+"""A stored state: a safetensors file with its header last, so that each array can be written when it is final.
 
 The file holds the arrays' bytes, the JSON header, and the header's length as 8 little-endian bytes.
 """
@@ -32,7 +32,7 @@ class _Entry(NamedTuple):
 
 
 class StateWriter:
-    """Hashes a state and writes it over any file at `path`: pages that are cached already cost a fraction of new ones.
+    """Hashes a state and writes it over any file at `path`, since cached pages cost much less than new pages.
 
     No method raises OSError, since the hash is needed in any case.
     """
@@ -43,13 +43,13 @@ class StateWriter:
         self._entries: list[_Entry] = []
 
     def add_arrays(self, arrays: Mapping[str, Array]) -> None:
-        """Appends them to the file."""
+        """Hashes `arrays` and appends them to the file."""
         offset = self._get_data_size()
         self._entries += [_Entry(name, array, compute_array_hash(name, array)) for name, array in arrays.items()]
         self._write_pieces(offset, [np.ascontiguousarray(array).reshape(-1).data for array in arrays.values()])
 
     def finish(self, state: CarriedState) -> str:
-        """Returns the hash of `state`. Does not read the added arrays again, up to the first that is not in it."""
+        """Completes the file and returns the hash of `state`. Reuses the added arrays up to the first that it lacks."""
         self._entries = list(
             itertools.takewhile(lambda entry: state.arrays.get(entry.name) is entry.array, self._entries)
         )

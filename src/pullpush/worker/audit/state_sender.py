@@ -34,7 +34,7 @@ async def serve_state_requests(connection: Connection, store: StateStore) -> Non
 
 
 async def _send_state(connection: Connection, store: StateStore, request: StateRequest) -> None:
-    """An empty body tells the auditor that the state is gone, so that it need not wait."""
+    """Sends a stored state. An empty body tells the auditor that the state is missing, so it need not wait."""
     name = Identity("auditor", request.auditor).dns_name
     connection.transport.auditor_addresses[name] = request.host, request.port
     path = routes.STORE_STATE.get_path(request.audit_id, request.round)

@@ -26,9 +26,9 @@ class StoredState(NamedTuple):
 
 
 class StateStore:
-    """No method raises OSError: without its files a worker still trains, but it resets and misses its audits.
+    """The state files of one worker. No method raises OSError: without files a worker resets and misses audits.
 
-    The files are not synced. They survive a killed process, and a state that a power loss damages is a missing one.
+    The files are not fsynced. They survive a killed process, and a state that a power loss damages counts as missing.
     """
 
     def __init__(self, worker_directory: Path, run_id: str) -> None:
@@ -54,9 +54,9 @@ class StateStore:
     def save_state(
         self, state: CarriedState, round_number: int, previous_nonce: str, retained_rounds: Container[int]
     ) -> str:
-        """Stores the state from which `round_number` starts, and returns its hash. Deletes those that no audit needs.
+        """Stores the starting state of `round_number` and returns its hash. Deletes the states that no audit needs.
 
-        An earlier round that followed `previous_nonce` too was not sealed, so it is no contribution.
+        An earlier state with the same `previous_nonce` belongs to a round that was not sealed.
         """
         writer, self._writer = self._writer, StateWriter(self._temporary_path)
         state_hash = writer.finish(state)
@@ -92,9 +92,9 @@ class StateStore:
         return None
 
     def register_restart(self, previous_nonce: str) -> bool:
-        """Returns whether this is the first restart after that contribution.
+        """Returns whether this is the first restart after the contribution `previous_nonce`.
 
-        A state names the next batch, so one on which the script crashes would end every restart.
+        A state determines the next batch, so reusing a state on which the script crashes would end every restart.
         """
         with contextlib.suppress(OSError):
             if not self._restart_path.exists() or self._restart_path.read_bytes() != previous_nonce.encode():
@@ -107,6 +107,9 @@ class StateStore:
         shutil.rmtree(self._directory.parent, ignore_errors=True)
 
     def _recycle_file(self, path: Path) -> None:
-        """The next state overwrites it. Renaming over a file would make ext4 flush this one."""
+        """Keeps `path` for the next state to overwrite.
+
+        Unlinks first, since ext4 flushes a file renamed over another.
+        """
         self._temporary_path.unlink(missing_ok=True)
         path.rename(self._temporary_path)

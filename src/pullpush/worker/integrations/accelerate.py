@@ -17,7 +17,7 @@ def _is_instance(value: object, module_name: str, class_name: str) -> bool:
 
 
 def unwrap_optimizer(optimizer: Any) -> Any:
-    """Returns the optimizer that takes the real steps: none during accumulation or after an overflow."""
+    """Returns the inner optimizer, which takes no step during accumulation or after an overflow."""
     while _is_instance(optimizer, "optimizer", "AcceleratedOptimizer"):
         optimizer = optimizer.optimizer
     return optimizer
@@ -36,7 +36,7 @@ def unwrap_scheduler(scheduler: Any) -> Any:
 
 
 def unwrap_loader(loader: Any) -> tuple[Any, Callable[[Any], Any] | None]:
-    """Returns a loader that can be positioned, and what moves its batches to the device. The wrapper reads ahead."""
+    """Returns the inner loader, since the wrapper reads ahead, and a function that moves a batch to the device."""
     if not _is_instance(loader, "data_loader", "DataLoaderShard") or isinstance(loader.dataset, IterableDataset):
         return loader, None
     move_batch = partial(sys.modules["accelerate.utils"].send_to_device, non_blocking=loader._non_blocking)

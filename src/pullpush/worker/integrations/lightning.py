@@ -17,7 +17,7 @@ from pullpush.worker.integrations.patching import replace_attribute
 from pullpush.worker.torch.worker import Worker
 from pullpush.worker_status import record_config_errors, record_error
 
-# Lightning is published under two names, whose classes do not mix.
+# Lightning is published under two package names, whose classes are incompatible.
 if TYPE_CHECKING or "pytorch_lightning" not in sys.modules or "lightning.pytorch" in sys.modules:
     from lightning.pytorch import Callback, LightningModule, Trainer, callbacks, loggers, loops, utilities
 else:
@@ -37,12 +37,12 @@ _REFUSED_CALLBACKS: dict[type, str] = {
 class LightningCallback(Callback):
     """Divides the run into the trainer's `max_epochs`, and trains until it ends. `options` are those of `Worker`.
 
-    Without a launcher and a cluster file, it leaves the trainer as it is.
+    Without a launcher and a cluster file, the callback leaves the trainer unchanged.
     """
 
     def __init__(self, cluster_file: str | PathLike[str] | None = None, **options: Any) -> None:
         self.worker: Worker | None = None
-        """Exists from the start of training."""
+        """The worker; None until training starts."""
         self._cluster_file = cluster_file
         self._options = options
         self._patches = contextlib.ExitStack()
@@ -56,7 +56,7 @@ class LightningCallback(Callback):
         if is_alone(self._cluster_file):
             return announce_training_alone("as its Trainer says")
         _check_trainer(trainer, pl_module)
-        # On one device Lightning takes the launcher's RANK for its own, and would disable the loggers of workers >= 1.
+        # On one device Lightning reads the launcher's RANK as its own, and would disable the loggers of workers >= 1.
         utilities.rank_zero_only.rank = trainer.global_rank  # type: ignore[attr-defined]
         if REPLAY_DIRECTORY_VARIABLE in os.environ:  # An auditor needs only the steps, and must write no files.
             trainer.limit_val_batches, trainer.loggers = 0, [loggers.logger.DummyLogger()]
@@ -72,7 +72,7 @@ class LightningCallback(Callback):
         trainer.__class__ = type(type(trainer).__name__, (type(trainer),), members)
 
     def on_fit_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        """Removes the limit, because Lightning also counts steps that a scaler skips or that the worker repeats."""
+        """Removes `max_steps`, because Lightning also counts steps that a scaler skips or that the worker repeats."""
         if self._epoch_count:
             trainer.fit_loop.epoch_loop.max_steps = -1
 
@@ -155,7 +155,7 @@ def _select_loader(trainer: Trainer, worker: Worker) -> None:
 
 def _run_epoch(run: Callable[[Any], None], trainer: Trainer, worker: Worker, fetcher: Any) -> None:
     fetcher.teardown()  # Stops the loader's workers.
-    _select_loader(trainer, worker)  # Lightning may have reloaded it.
+    _select_loader(trainer, worker)  # Lightning may have reloaded the loader.
     if isinstance(fraction := trainer.val_check_interval, float):  # Infinity stands for the epoch's end.
         batch_count = max(int(fraction * _count_epoch_batches(trainer, worker)), 1)
         trainer.val_check_batch = batch_count if fraction < 1 else math.inf
@@ -178,7 +178,10 @@ def _train_batch(advance: Callable[[Any], None], trainer: Trainer, worker: Worke
 
 
 def _replace_last_checkpoints(trainer: Trainer) -> None:
-    """Lightning saves a step only once, before the final commit, and `last.ckpt` only along with another file."""
+    """Saves the last checkpoints again, with the final model.
+
+    Lightning saves a step only once, before the final commit, and `last.ckpt` only along with another file.
+    """
     for callback in trainer.checkpoint_callbacks:
         if isinstance(callback, callbacks.ModelCheckpoint):
             is_of_last_step = callback._last_global_step_saved == trainer.global_step and not callback.monitor

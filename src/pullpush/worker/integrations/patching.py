@@ -8,7 +8,7 @@ from typing import Any
 
 @contextlib.contextmanager
 def replace_attribute(owner: object, name: str, wrapper: Callable[..., Any], *arguments: Any) -> Iterator[None]:
-    """Within it, `owner.name(...)` calls `wrapper(original, *arguments, ...)`."""
+    """Within the block, `owner.name(...)` calls `wrapper(original, *arguments, ...)`."""
     setattr(owner, name, partial(wrapper, getattr(owner, name), *arguments))
     try:
         yield

@@ -11,7 +11,9 @@ from torch.optim.lr_scheduler import LambdaLR, ReduceLROnPlateau
 from pullpush.errors import ConfigError
 
 _MAX_LENGTH_RATIO = 1.5
-"""As for torch's schedulers. A shorter cycle leaves room for timm's cool-down."""
+"""The largest ratio between the schedule's and the run's length, as for torch's schedulers. A shorter cycle leaves room
+for timm's cool-down.
+"""
 
 
 def is_timm_scheduler(scheduler: object) -> bool:

@@ -32,13 +32,13 @@ class TrainerCallback(transformers.TrainerCallback):
     """Divides the run into `num_train_epochs`, and trains until it ends. `options` are those of `Worker`.
 
     Use it as `trainer.add_callback(TrainerCallback(trainer))`. The trainer sizes its scheduler for the run's steps.
-    Without a launcher and a cluster file, it leaves the trainer as it is.
+    Without a launcher and a cluster file, the callback leaves the trainer unchanged.
     """
 
     @record_config_errors()
     def __init__(self, trainer: Trainer, cluster_file: str | PathLike[str] | None = None, **options: Any) -> None:
         self.worker: Worker | None = None
-        """Exists from the start of training."""
+        """The worker; None until training starts."""
         self._trainer = trainer
         self._cluster_file = cluster_file
         self._options = options
@@ -84,7 +84,7 @@ class TrainerCallback(transformers.TrainerCallback):
     def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
     ) -> None:
-        """Keeps the trainer from taking this step for the last, since it also counts steps that the worker does not."""
+        """Keeps the trainer from treating this step as the last, since it counts steps that the worker does not."""
         if self.worker:
             state.max_steps = max(state.max_steps, state.global_step + 2)
 
@@ -108,7 +108,7 @@ class TrainerCallback(transformers.TrainerCallback):
         self._patches.close()
 
     def _compute_limits(self, compute: Callable[..., Any], *arguments: Any) -> tuple[Any, ...]:
-        """An epoch has no length in steps, so a checkpoint's `global_step` skips none."""
+        """Returns an unlimited epoch length, so that a checkpoint's `global_step` skips no epoch."""
         return self._epoch_count, _UNLIMITED_STEP_COUNT, *compute(*arguments)[2:]
 
     def _report_loss(self, train_batch: Callable[..., Any], *arguments: Any) -> Any:
@@ -132,6 +132,6 @@ class TrainerCallback(transformers.TrainerCallback):
             "resume_from_checkpoint": None,
         }
         with contextlib.ExitStack() as stack:
-            stack.enter_context(worker)  # No callback hears of an exception.
+            stack.enter_context(worker)  # Closes the worker on an exception, which no callback receives.
             run_epoch(**options)
             stack.pop_all()

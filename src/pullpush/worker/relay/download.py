@@ -19,12 +19,13 @@ from pullpush.transport.streams import read_pieces
 from pullpush.worker.transfers import DOWNLOAD_IDLE_SECONDS
 
 PEER_TIMEOUT_SECONDS = 0.12
-"""From the end of a worker's own share until it asks the aggregators for the pieces that its peers have not sent."""
+"""The time from the end of a worker's own share until it asks the aggregators for its peers' missing pieces."""
 FAST_PEER_BYTES_PER_SECOND = 40e6
 MIN_PEER_RATE_FRACTION = 0.75
 """Peers postpone the timeout while together they reach FAST_PEER_BYTES_PER_SECOND, or this fraction of the worker's
-rate during its own share: its link or CPU may be the limit. Pieces earn time only by their size, and none can be saved
-up, so a peer gains little by sending slowly."""
+rate during its own share, since its link or CPU may be the limit. A piece extends the timeout in proportion to its
+size, and extensions do not accumulate, so a peer gains little by sending slowly.
+"""
 TAG_SIZE = 8
 FRAME_HEADER = struct.Struct(f"!{TAG_SIZE}sI")
 """The attempt's tag and the piece's number. The piece follows."""
@@ -35,7 +36,7 @@ class PieceLayout:
 
     def __init__(self, slicing: Slicing, outputs: list[Bytes]) -> None:
         self.sections: list[tuple[Bytes, Bytes]] = []
-        """By piece: the views of `outputs` for its scales and its codes."""
+        """For each piece, the views of `outputs` for its scales and its codes."""
         self.slice_ranges: list[range] = []
         for index in slicing.parameter_indices:
             views, first = slicing.order_by_segment(index, outputs[index]), len(self.sections)
@@ -46,7 +47,7 @@ class PieceLayout:
 
 
 class PeerTimeout:
-    """A leaky bucket of at most PEER_TIMEOUT_SECONDS, which missing pieces refill. Times are monotonic."""
+    """A leaky bucket of at most PEER_TIMEOUT_SECONDS, which each newly received piece refills. Times are monotonic."""
 
     def __init__(self) -> None:
         self.expires_at = 0.0
@@ -55,13 +56,13 @@ class PeerTimeout:
         self._byte_count = 0
 
     def add_piece(self, size: int, now: float) -> None:
-        """Takes a verified piece from any source."""
+        """Records a verified piece from any source."""
         self._first_piece_at = now if self._first_piece_at is None else self._first_piece_at
         self._byte_count += size
         self.expires_at = min(self.expires_at + size / self._min_rate, now + PEER_TIMEOUT_SECONDS)
 
     def restart(self, now: float) -> None:
-        """Call it when the worker has its share of a slice."""
+        """Restarts the timeout. Call it when the worker has received its own share of a slice."""
         self.expires_at = now + PEER_TIMEOUT_SECONDS
         if self._first_piece_at is not None and now > self._first_piece_at:
             rate = self._byte_count / (now - self._first_piece_at)
@@ -69,9 +70,10 @@ class PeerTimeout:
 
 
 class RelayedDownload:
-    """Piece n belongs to share `n % share_count`. This worker sends `own_share` to its peers.
+    """Downloads one aggregate with a relay group. Piece n belongs to share `n % share_count`.
 
-    It expects `peer_shares` from them, and fetches all others. Only a verified piece is written, and only once.
+    This worker sends `own_share` to its peers, expects `peer_shares` from them, and fetches all other shares. Only a
+    verified piece is written, and only once.
     """
 
     def __init__(
@@ -90,7 +92,7 @@ class RelayedDownload:
         self._missing = [set(numbers) for numbers in layout.slice_ranges]
         self._completed = [asyncio.Event() for _ in layout.slice_ranges]
         self._fetching_slices = set(range(len(layout.slice_ranges)))
-        """Those whose first request has not ended."""
+        """The slices whose first request has not ended."""
         self._timeout = PeerTimeout()
 
     def cancel(self) -> None:
@@ -110,7 +112,7 @@ class RelayedDownload:
             return False
 
         try:
-            # All members take an aggregator's slices one by one, in the order in which it sums them.
+            # All members fetch an aggregator's slices sequentially, in the order in which it sums them.
             earlier = {other for other in range(index) if aggregators[other] == aggregator}
             await self.changed.wait_until(lambda: not earlier & self._fetching_slices)
             selected = {number for number in numbers if number % self._share_count not in self._peer_shares}
@@ -120,13 +122,13 @@ class RelayedDownload:
             self._timeout.restart(time.monotonic())
             self.changed.notify()
         await race(wait_for_peers(), self._completed[index].wait())
-        # Peers go on sending the first pieces, so a slow one still helps.
+        # Fetches the last missing pieces first, so that a slow peer still helps with the first pieces.
         while missing := sorted(self._missing[index]):
             batch = missing[-math.ceil(len(numbers) / self._share_count) :]
             await self._fetch_pieces(transport, aggregator, index, set(batch))
 
     async def add_peer_piece(self, number: int, piece: bytes) -> bool:
-        """Returns False if `piece` is not the aggregator's."""
+        """Verifies and stores a peer's piece. Returns False if its hash differs from the aggregator's."""
         index = self._layout.slice_indices[number]
         if number not in self._digests:
             await self.changed.wait_until(lambda: number in self._digests or index not in self._fetching_slices)
@@ -147,7 +149,7 @@ class RelayedDownload:
                 self._completed[index].set()
 
     async def _fetch_pieces(self, transport: Transport, aggregator: str, index: int, selected: Set[int]) -> None:
-        """The reply has the hash of each piece of the slice, followed by the piece if that is `selected`."""
+        """Fetches the hash of each piece of slice `index`, and the `selected` pieces."""
         numbers = self._layout.slice_ranges[index]
         frames = {number: np.empty(FRAME_HEADER.size + self._layout.sizes[number], np.uint8) for number in selected}
 

@@ -1,4 +1,4 @@
-"""A worker's part in its relay group: whether it has one, who is in it, and who fetches which share."""
+"""A worker's relay group: whether to use one, who its members are, and which member fetches which share."""
 
 import asyncio
 import contextlib
@@ -27,13 +27,13 @@ from pullpush.worker.transfers import DOWNLOAD_IDLE_SECONDS
 MIN_AGGREGATE_BYTES = 2**20
 """A smaller aggregate has too few pieces for a group."""
 MIN_SAVED_BYTES = 100e6
-"""On the busiest link: 0.4 s at 2 Gbit/s. A shorter download ends before the commit anyway."""
+"""The least that relays must save on the busiest link: 0.4 s at 2 Gbit/s. A shorter download ends before the commit."""
 
 _logger = logging.getLogger(__name__)
 
 
 def is_relay_useful(config: Config, index: int, aggregate_size: int) -> bool:
-    """Returns `run.relay` or, without that, whether many copies of the aggregate would cross one link."""
+    """Returns `run.relay` or, if it is unset, whether many copies of the aggregate would cross one link."""
     if config.run.relay is not None:
         return config.run.relay
     aggregators = config.get_servers("aggregator")
@@ -49,7 +49,7 @@ def is_relay_useful(config: Config, index: int, aggregate_size: int) -> bool:
 
 
 def _bind_listener(address: str, first_port: int | None) -> socket.socket:
-    """Takes the first free port from `first_port` up, since the workers of a host share that setting."""
+    """Binds the first free port from `first_port` up, since the workers of a host share that setting."""
     for port in range(first_port, min(first_port + MAX_WORKER_COUNT, 2**16)) if first_port else [0]:
         with contextlib.suppress(OSError):
             return prepare_connection(create_listener(address, port))
@@ -57,7 +57,10 @@ def _bind_listener(address: str, first_port: int | None) -> socket.socket:
 
 
 class RelayGroup:
-    """Opens the port at the first call of `start_download`. `outputs` has an array for each slice of an aggregate."""
+    """One worker's relay connections. `outputs` has an array for each slice of an aggregate.
+
+    The port is opened by the first call of `start_download`.
+    """
 
     def __init__(self, connection: Connection, slicing: Slicing, outputs: list[Bytes]) -> None:
         self._connection = connection
@@ -66,7 +69,8 @@ class RelayGroup:
         identity = find_worker_identity(config, connection.index)
         self._server_context = create_tls_context(config, identity, is_server=True)
         self._server_context.num_tickets = 0
-        # Only the sender has a secret to keep. A receiver sends nothing but a tag, and checks the pieces' hashes.
+        # The sender is not authenticated, since only it has data to protect. A receiver sends nothing but a tag, and
+        # checks the pieces' hashes.
         self._client_context = create_tls_context(config, identity)
         self._client_context.check_hostname = False
         self._client_context.verify_mode = ssl.CERT_NONE

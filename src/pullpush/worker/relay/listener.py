@@ -14,7 +14,7 @@ from pullpush.worker.relay.download import TAG_SIZE, RelayedDownload
 
 HANDSHAKE_TIMEOUT_SECONDS = 5.0
 ACCEPT_INTERVAL_SECONDS = 0.05
-"""With the timeout, it bounds the handshakes' CPU time and memory."""
+"""The delay between accepted connections. With the timeout, it bounds the handshakes' CPU time and memory."""
 REQUEST_INTERVAL_SECONDS = 0.01
 
 
@@ -29,7 +29,7 @@ class RelayListener:
         self._context = context
         self._addresses: set[str] = set()
         self._peer_counts = Counter[str]()
-        """By certificate, like the next two. The workers of a host share one."""
+        """Keyed by certificate, like `_connections` and `_reply_counts`. The workers of a host share a certificate."""
         self._connections = defaultdict[str, list[asyncio.StreamWriter]](list)
         self._reply_counts = Counter[str]()
         self._download: RelayedDownload | None = None
@@ -42,7 +42,7 @@ class RelayListener:
         return any(self._connections.values())
 
     def set_peers(self, peers: list[RelayMember]) -> None:
-        """Closes the connections of all others."""
+        """Admits `peers`, and closes the connections of all other workers."""
         self._addresses = {peer.address for peer in peers}
         self._peer_counts = Counter(peer.file_name for peer in peers)
         for file_name in self._connections:
@@ -55,7 +55,7 @@ class RelayListener:
         self._download_changed.notify()
 
     def _close_excess_connections(self, file_name: str) -> None:
-        """Closes the oldest, so that a restarted peer never waits for its predecessor's to time out."""
+        """Closes the oldest connections, so that a restarted peer never waits for a stale connection to time out."""
         while len(self._connections[file_name]) > self._peer_counts[file_name]:
             self._connections[file_name].pop(0).transport.abort()
 

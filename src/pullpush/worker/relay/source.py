@@ -15,7 +15,7 @@ from pullpush.transport.streams import CHUNK_SIZE
 from pullpush.worker.relay.download import FRAME_HEADER, PieceLayout, RelayedDownload
 
 MAX_RETRY_SECONDS = 60.0
-"""Also the pause after a wrong piece. Meanwhile, the peer's share comes from the aggregators at once."""
+"""The longest reconnect delay, also used after a wrong piece. Meanwhile the aggregators send the peer's share."""
 
 _logger = logging.getLogger(__name__)
 
@@ -39,10 +39,10 @@ class RelaySource:
         return self._writer is not None and not self._writer.is_closing()
 
     def request_share(self, download: RelayedDownload) -> None:
-        """Has the peer send its pieces of `download`."""
+        """Asks the peer for its pieces of `download`."""
         assert self._writer is not None
         self._download = download
-        self._frame_allowance = len(self._layout.sizes)  # A share has half of them at most, and so has a late one.
+        self._frame_allowance = len(self._layout.sizes)  # Covers two shares: this one and a late one.
         self._writer.write(download.tag)
 
     async def _maintain_connection(self) -> None:

@@ -24,7 +24,7 @@ class AuditedDriver(ClaimingDriver):
         self._link = array_worker.audit
         self._environment_hash = ""
         self._state_hash: Future[str] | str = ""
-        """A future unless the round starts from a reset, whose state is not stored."""
+        """The future of the starting state's hash, or the result of `reset_state`, whose state is not stored."""
 
     def begin_round(self) -> None:
         local_round = self._local_round
@@ -41,7 +41,7 @@ class AuditedDriver(ClaimingDriver):
             self._state_hash = local_round.reset_state()
         self._link.absorbed_nonce = None
         self._begin_steps(current)
-        if nonce and state:  # Not earlier, because the background thread may share its core with this one.
+        if nonce and state:  # Started last, since the background thread may share this thread's core.
             self._state_hash = self._link.start_saving(state, current.number, nonce)
 
     def finish_round(self) -> None:
@@ -58,18 +58,18 @@ class AuditedDriver(ClaimingDriver):
         super()._prepare_next_round()
 
     def _select_state(self, current: Round, sealed_nonce: str) -> CarriedState | None:
-        """Puts the worker into the state that follows the contribution `sealed_nonce`. Returns it, or None to reset."""
+        """Restores and returns the state that follows the contribution `sealed_nonce`. Returns None for a reset."""
         local_round, link = self._local_round, self._link
         if local_round.has_begun:
             state = local_round.export_state(current, copy=False)
-            if state.resets.consensus_count or state.resets.optimizer_count:  # A part of it was discarded.
+            if state.resets.consensus_count or state.resets.optimizer_count:  # A part of the state was discarded.
                 return None
             if link.absorbed_nonce == sealed_nonce:
                 violation = find_bound_violation(state, self._array_worker.algorithm, current.spread, is_own=True)
                 return None if violation else state
         elif not link.store.register_restart(sealed_nonce):
             return None
-        # The last round was not sealed, or was another process's. It must leave no trace.
+        # The last round was not sealed, or was another process's, so the stored state replaces its effects.
         if (stored := link.store.load_successor(sealed_nonce, current.number)) is None:
             return None
         try:

@@ -3,7 +3,7 @@
 A layer whose inputs have a mean of several deviations uses only its batch's statistics and the worker's offset. Nearly
 dead channels train as in plain BatchNorm, and so does a whole layer after a ReLU if over 15% of its channels are nearly
 dead. A subclass that updates `running_mean` itself trains on its own statistics, and may be refused under
-`torch.compile`. One that passes slices of its buffers to `batch_norm` is refused.
+`torch.compile`. A subclass that passes slices of its buffers to `batch_norm` is refused.
 """
 
 from collections.abc import Mapping
@@ -34,14 +34,14 @@ from pullpush.worker.torch.single_class_detector import SingleClassDetector
 
 @dataclass
 class _Progress:
-    """One round. Masks have a value per layer."""
+    """The state of one round. Masks have a value per layer."""
 
     round: Round
     is_unmeasured: Mask
     is_pretrained: Mask
-    """The unmeasured layers whose function must be kept."""
+    """The unmeasured layers whose outputs must be preserved."""
     phase: Literal["starting", "calibrating", "calibrated", "training"] = "starting"
-    """The first batch with a step shows whether a layer without offsets trains. "calibrated" ends the round."""
+    """The first batch with a step decides between "calibrating" and "training". "calibrated" ends the round."""
     is_fleet_calibration: bool = False
     undone_step_count: int = 0
     skipped_batch_count: int = 0
@@ -51,7 +51,7 @@ class _Progress:
 
 @dataclass
 class _LayerHistory:
-    """What the layers keep on their device from round to round."""
+    """The state that the layers keep on their device from round to round."""
 
     recent_moments: Doubles
     sums: Doubles
@@ -61,9 +61,9 @@ class _LayerHistory:
 class FleetBatchNorm:
     """Applies `FleetStatistics` to a model's layers, from the first `begin_round` until `close`.
 
-    A layer in evaluation mode is not affected, and the buffers of one that stays in it are not changed. A trained layer
-    without offsets is first calibrated: its steps count toward the round, but are undone. If the run has never trained
-    that layer, the round is a calibration round, and contributes the measurement instead of an update.
+    A layer in evaluation mode is not affected, and its buffers are not changed while it stays in that mode. A trained
+    layer without offsets is first calibrated: its steps count toward the round, but are undone. If the run has never
+    trained that layer, the round is a calibration round, and contributes the measurement instead of an update.
     """
 
     def __init__(self, model: nn.Module, local_steps: int, optimizer: torch.optim.Optimizer | None = None) -> None:
@@ -83,7 +83,7 @@ class FleetBatchNorm:
 
     @property
     def is_calibrating(self) -> bool:
-        """Whether the round must go on, whatever its deadline."""
+        """Whether a calibration is in progress, so that the round must continue regardless of its deadline."""
         return self._progress.phase == "calibrating"
 
     @property
@@ -92,7 +92,7 @@ class FleetBatchNorm:
         return self._progress.phase == "calibrated"
 
     def begin_round(self, current: Round, learning_rates: ArrayLike) -> None:
-        """Starts from the model's buffers, which must be the committed ones."""
+        """Starts round `current` from the model's buffers, which must hold the committed values."""
         layers, statistics = self.layers, self.statistics
         layers.redirect()
         layers.reset_call_order()
@@ -106,7 +106,7 @@ class FleetBatchNorm:
         statistics.predictor.forget(is_reset[layers.channels.layer_indices])
         statistics.begin_round(current.number, buffers, learning_rates, is_trained)
         self._progress = _Progress(current, is_unmeasured, is_unmeasured & is_trained)
-        # The rebase has kept the function, so the calibration round's measurement still holds.
+        # The rebase has preserved the layers' outputs, so the calibration round's measurement still holds.
         self._calibration.moments[:, is_unmeasured[layers.channels.layer_indices]] = np.nan
         statistics.calibrate(self._calibration.moments, has_exact_buffers=True)
         self._calibration.moments[:] = np.nan
@@ -118,7 +118,7 @@ class FleetBatchNorm:
     def review_batch(self, step_count: int, has_stepped: bool = True, ranks: Ranks | None = None) -> bool:
         """Call after each batch. Returns whether the model and the optimizer must return to the round's start.
 
-        It keeps the buffers close to the local model, for the caller's validation.
+        Keeps the buffers close to the local model, for the caller's validation.
         """
         progress = self._progress
         self.layers.finish_batch(is_decaying=not self.may_undo_steps, ranks=ranks)
@@ -146,9 +146,9 @@ class FleetBatchNorm:
         return [layer for layer, flag in zip(self.layers.modules, is_called, strict=True) if flag]
 
     def finish_round(self, step_count: int, significance: float = 1.0) -> BatchNormReport:
-        """Sets the buffers to this worker's contribution. `significance` is that of `ParameterChange`."""
+        """Sets the buffers to this worker's contribution. `significance` is from `ParameterChange`."""
         progress, layers, statistics = self._progress, self.layers, self.statistics
-        if progress.phase == "calibrating":  # It goes on in the next round.
+        if progress.phase == "calibrating":  # The calibration continues in the next round.
             return BatchNormReport()
         can_rebase = None
         if progress.phase == "calibrated":
@@ -187,7 +187,7 @@ class FleetBatchNorm:
         self.layers.load_value_counts(history.value_counts)
 
     def close(self) -> None:
-        """Gives the layers their own behavior back."""
+        """Restores the layers' original behavior."""
         self.layers.close()
         self._detector.close()
 
@@ -205,7 +205,7 @@ class FleetBatchNorm:
         if current.batch_norm.has_centered_inputs is not None:
             limits.has_centered_inputs = current.batch_norm.has_centered_inputs
         if type(self._optimizer) is torch.optim.SGD:  # Other optimizers' steps are not proportional to the gradient.
-            if not current.batch_norm.has_centered_inputs:  # They cost a pass over the weights.
+            if not current.batch_norm.has_centered_inputs:  # The factors cost a pass over the weights.
                 limits.step_factors = self.layers.compute_step_factors(self._optimizer)
         elif self._optimizer:
             limits.has_adaptive_steps = not {"betas", "eps"}.isdisjoint(self._optimizer.param_groups[0])
@@ -216,7 +216,7 @@ class FleetBatchNorm:
         return [getattr(layer, "bias", None) for layer in self.layers.modules]
 
     def _update_frozen_layers(self) -> bool:
-        """Returns whether they have changed."""
+        """Updates the mask of frozen channels, and returns whether it has changed."""
         roles = self.statistics.roles
         previous, roles.is_frozen = (
             roles.is_frozen,
@@ -254,7 +254,7 @@ class FleetBatchNorm:
         calibration.step_count += step_count - progress.undone_step_count
         progress.undone_step_count = step_count
         self._widen_window()
-        if self._update_data_channels():  # The batches so far have seen other coefficients.
+        if self._update_data_channels():  # The batches so far have used other coefficients.
             self.layers.averages.reset()
         elif is_stalled or calibration.step_count >= count_calibration_steps(progress.round, self.statistics.window):
             self._finish_calibration()
@@ -274,7 +274,7 @@ class FleetBatchNorm:
             self._calibration.moments = moments
 
     def _continue_training(self, step_count: int) -> None:
-        """`step_count` leaves out the undone steps."""
+        """Updates the statistics when they are due. `step_count` excludes the undone steps."""
         if step_count >= self._progress.next_record_step_count or self._has_unfrozen_layer():
             self._record(step_count)
             self.layers.store_buffers(self.statistics.estimate_buffers())
@@ -300,7 +300,7 @@ class FleetBatchNorm:
         return np.where(is_frozen, np.nan, moments), call_counts * ~is_frozen
 
     def _record(self, step_count: int) -> Mask:
-        """Returns the channels that have been measured in this round."""
+        """Records the current moments, and returns the mask of the channels that were measured in this round."""
         statistics = self.statistics
         self._update_data_channels()
         moments, call_counts = self._read_moments()
@@ -322,7 +322,7 @@ class FleetBatchNorm:
             progress.first_layer = self.catalog.create_sample(index, layer_offsets, bool(progress.is_pretrained[index]))
 
     def _update_data_channels(self) -> bool:
-        """Returns whether the data flow has contradicted the order of registration: see hidden_channels.py."""
+        """Unmarks data channels that the autograd graph shows to be hidden, and returns whether any were."""
         is_data = self.statistics.roles.is_data
         if not is_data.any() or not (is_data & (is_hidden := self.layers.read_hidden_channels())).any():
             return False

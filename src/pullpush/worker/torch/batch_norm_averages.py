@@ -13,30 +13,31 @@ from pullpush.worker.torch.normalizer import Normalizer
 from pullpush.worker.torch.ranks import Ranks
 
 MAX_DEVIATION_FACTOR = 1.5
-"""Two batches agree in a layer if, in its median channel, one's root mean square distance from the other's mean is
-within this factor of the other's deviation. No exact test exists: a valid rare class looks like a corrupt batch."""
+"""Two batches agree in a layer if, in its median channel, the first's root mean square distance from the second's mean
+is within this factor of the second's deviation. No exact test exists: a valid rare class looks like a corrupt batch.
+"""
 RECENT_BATCH_COUNT = 6
 MIN_AGREEING_COUNT = 2
-"""A batch that agrees with fewer of the recent ones is an outlier. So a lasting change counts from its third batch."""
+"""A batch that agrees with fewer recent batches is an outlier, so a lasting change counts from its third batch."""
 
 
 class BatchAverages:
-    """The moving averages of all layers, on the first layer's device. Only `read_moments` waits for that."""
+    """The moving averages of all layers, on the first layer's device. Only `read_moments` synchronizes with it."""
 
     def __init__(self, channels: ChannelMap, normalizers: Sequence[Normalizer]) -> None:
         self._normalizers = normalizers
         template = torch.cat([normalizer.mean.to(normalizers[0].mean.device) for normalizer in normalizers])
         self._layer_indices = torch.tensor(channels.layer_indices, device=template.device)
         self._group_size = math.gcd(*channels.counts)
-        """No such group of adjacent channels spans two layers, so a sum by layer can begin with a dense one."""
+        """The size of groups of adjacent channels that never span two layers. A sum by layer first sums each group."""
         self._channel_counts = template.new_tensor(channels.counts)
         self._epsilons = template.new_tensor([part.epsilon for part in normalizers])[self._layer_indices]
         self.recent_moments = template.new_full((RECENT_BATCH_COUNT, 2, len(template)), torch.nan)
-        """Of each layer's last batches, newest first, including outliers."""
+        """The moments of each layer's last batches, newest first, including outliers."""
         self.sums = template.new_zeros(5, len(template))
-        """The weighted means, the weighted variances, the weights, and all forward calls and batches."""
+        """Five rows: the weighted means and variances, the weights, and the counts of calls and of batches."""
         self.may_have_call = np.zeros(len(normalizers), np.bool_)
-        """By layer: False only if `sums` has no call of it. Reading it waits for no device."""
+        """By layer: False only if `sums` has no call of the layer. Reading this array needs no device sync."""
         self._count_versions = [part.batch_count._version for part in normalizers]
         self._has_one_device = all(part.mean.device == template.device for part in normalizers)
         self._eager = template.new_zeros(3, len(template))
@@ -49,7 +50,7 @@ class BatchAverages:
                 normalizer.eager_averages = mean, variance
 
     def add_batch(self, is_decaying: bool = True, ranks: Ranks | None = None) -> None:
-        """Takes what the normalizers have seen since the last call. Unless `is_decaying`, batches weigh the same."""
+        """Adds the normalizers' moments since the last call. Unless `is_decaying`, all batches weigh the same."""
         decay = 1 - self._normalizers[0].averaging_rate
         pending = self._take_pending(decay)
         if ranks and ranks.count > 1:
@@ -89,7 +90,7 @@ class BatchAverages:
         self._count_versions = [part.batch_count._version for part in self._normalizers]
 
     def load_history(self, recent_moments: Tensor, sums: Tensor) -> None:
-        """Replaces the attributes of these names."""
+        """Copies the arguments into `self.recent_moments` and `self.sums`."""
         self.recent_moments.copy_(recent_moments)
         self.sums.copy_(sums)
         self.may_have_call[:] = True
@@ -110,7 +111,7 @@ class BatchAverages:
             tensors = [getattr(part, name) for name in ("mean", "variance", "batch_count") for part in normalizers]
             is_local = self._has_one_device
             plain = torch.cat(tensors if is_local else [tensor.to(pending.device) for tensor in tensors]).view(3, -1)
-            if is_local:  # as if the eager calls had come last
+            if is_local:  # Weighs them as if the eager calls had come last.
                 plain[:2] *= decay ** pending[2]
             pending += plain
             torch._foreach_zero_(tensors)
@@ -120,7 +121,7 @@ class BatchAverages:
         return pending
 
     def _judge_batch(self, moments: Tensor) -> tuple[Tensor, Tensor]:
-        """Returns the channels of the layers whose moments are finite, and of those in which they are no outlier."""
+        """Returns masks of the channels whose layer has finite moments, and whose layer's moments are no outlier."""
         means, variances = self.recent_moments.unbind(1)
         ratios = (means - moments[0]).square_().add_(moments[1] + self._epsilons).div_(variances + self._epsilons)
         # Single channels are not judged, since a rare feature or a nearly dead channel is an outlier whenever it fires.
@@ -136,7 +137,7 @@ class BatchAverages:
 
 
 def _pool_ranks(pending: Tensor, decay: float) -> Tensor:
-    """Returns the moments of all ranks as if one had seen them, in as many calls as the rank with the most."""
+    """Returns the ranks' pooled moments, as if one rank had seen them in the largest rank's number of calls."""
     call_counts = pending[:, 2].amax(0, keepdim=True)
     moments = pending[:, :2].sum(0) / (1 - decay ** pending[:, 2]).sum(0)
     return torch.cat([moments * (1 - decay**call_counts), call_counts])

@@ -15,7 +15,7 @@ from pullpush.errors import ConfigError
 from pullpush.worker.torch.instances import find_instances
 
 Handler = Callable[[Tensor, Tensor | None, Tensor | None], Tensor]
-"""Takes the input, the gain and the bias."""
+"""Computes a layer's output from the input, the gain and the bias."""
 
 REDIRECTION_ADVICE = (
     "so it cannot use the fleet's statistics; use the original module, torch.jit.script or torch.compile, or set "
@@ -39,7 +39,7 @@ _GLOBAL_HOOKS = (
 
 _operator_lock = threading.Lock()
 _script_handlers: dict[Tensor, Handler] = {}
-"""By running mean, which is all that identifies a layer in a TorchScript call."""
+"""The handlers by running mean, which is all that identifies a layer in a TorchScript call."""
 
 
 def check_redirectable(model: nn.Module) -> None:
@@ -78,7 +78,7 @@ def has_own_statistics(module: nn.Module) -> bool:
 
 @contextmanager
 def redirect_calls(model: nn.Module, handlers: Mapping[nn.Module, Handler]) -> Iterator[None]:
-    """Has each layer call its handler in training mode. Copies and pickles of the model are not affected."""
+    """Makes each layer call its handler in training mode. Copies and pickles of the model are not affected."""
     with ExitStack() as stack:
         stack.callback(_replace_registered_aliases, model)
         mean_ids = set()
@@ -105,7 +105,7 @@ def redirect_calls(model: nn.Module, handlers: Mapping[nn.Module, Handler]) -> I
 
 
 def _replace_registered_aliases(model: nn.Module) -> None:
-    """A layer from `convert_sync_batchnorm` has the alias as its buffer, and would go on calling the handler."""
+    """Restores the buffers of layers from `convert_sync_batchnorm`, whose aliases would keep calling the handler."""
     for module in model.modules():
         if isinstance(module, _BatchNorm) and isinstance(alias := module._buffers.get("running_mean"), _RunningMean):
             module._buffers["running_mean"] = alias.buffer
@@ -140,7 +140,7 @@ class _RunningMean(Tensor):
 
 
 def _call_layer(layer: Any, *arguments: Any, **keywords: Any) -> Any:
-    """Does what torch's own `forward` would, if nothing else takes part. That saves a third of a layer's host time."""
+    """Calls the handler directly if no hook or tracer is active, which saves a third of a layer's host time."""
     if torch.compiler.is_compiling() or len(arguments) != 1 or keywords or type(arguments[0]) is not Tensor:
         return layer._call_impl(*arguments, **keywords)
     has_hooks = layer._forward_pre_hooks or layer._forward_hooks or layer._backward_pre_hooks or layer._backward_hooks
@@ -155,9 +155,10 @@ def _call_layer(layer: Any, *arguments: Any, **keywords: Any) -> Any:
 
 @cache
 def _create_redirected_class(original: type[nn.Module]) -> type[nn.Module]:
-    """A new class reaches a model that is compiled already, which a hook does not, and keeps a subclass's `forward`.
+    """Returns a subclass of `original` whose `running_mean` is the alias. Unlike a hook, it affects compiled models.
 
-    All layers of a class share it, so that blocks which are compiled separately still share one graph.
+    It keeps a subclass's `forward`. All layers of a class share it, so that separately compiled blocks still share one
+    graph.
     """
 
     def get_running_mean(self: nn.Module) -> Tensor | None:
@@ -210,7 +211,7 @@ def _call_script_method(module: Any, name: str, functions: dict[str, Any], *argu
     """Runs a copy of the method's graph that calls `_normalize_in_script`, since TorchScript cannot be hooked."""
     method = module._c._get_method(name)
     if name not in functions:
-        with _operator_lock:  # `cache` alone would let two threads define it.
+        with _operator_lock:  # `cache` alone would let two threads define the operator.
             _define_operator()
         graph = method.inlined_graph
         patterns = (_CALL_PATTERN.format(namespace, _CALL_ARGUMENTS) for namespace in ("aten", "pullpush"))

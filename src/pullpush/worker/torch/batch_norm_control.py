@@ -24,7 +24,7 @@ from pullpush.worker.torch.ranks import Ranks
 from pullpush.worker.torch.tensors import get_learning_rate
 
 _MAX_UNMEASURED_ROUND_COUNT = 3
-"""A layer's other callers can be late for a round, or unfreeze it a round later."""
+"""The rounds that a called layer may stay unmeasured. Its other callers can be late, or unfreeze it a round later."""
 _PREFIX = "control."
 
 
@@ -33,11 +33,11 @@ class _ControlState:
     call_round_counts: NDArray[np.int64]
     """By layer index: the consecutive commits that have included this worker's measurement of it."""
     average_gradient_norms: NDArray[np.float64]
-    """By optimizer."""
+    """The running average of the gradient's norm for each optimizer."""
 
 
 class BatchNormControl:
-    """`LocalRound` calls this for any model, with or without BatchNorm. The constructor raises ConfigError."""
+    """The BatchNorm hooks that `LocalRound` calls for any model. The constructor raises ConfigError."""
 
     def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, config: Config) -> None:
         self._model = model
@@ -90,7 +90,7 @@ class BatchNormControl:
         return must_undo
 
     def is_round_over(self, current: Round, step_count: int, is_due: Callable[[int], bool]) -> bool:
-        """Returns the result of `is_due`, except in a calibration, whose length no clock decides."""
+        """Returns the result of `is_due`, except in a calibration, whose length does not depend on time."""
         is_over = is_due(step_count)
         if self._fleet and self._fleet.is_calibrating:
             return step_count >= current.local_steps
@@ -100,7 +100,7 @@ class BatchNormControl:
         )
 
     def count_claimed_steps(self, current: Round, step_count: int) -> int:
-        """Returns the steps for the contribution's header. The last round's include those of the calibration rounds."""
+        """Returns the steps for the contribution's header. The last round's count includes the calibration steps."""
         if self._fleet and self._fleet.has_ended_round:
             return max(step_count, current.min_local_steps)
         undone_count = current.batch_norm.undone_step_count % self._config.run.local_steps
@@ -148,7 +148,7 @@ class BatchNormControl:
             clip.average_norm.fill_(norm)
 
     def close(self) -> None:
-        """Gives the layers their own behavior back. It can be called again."""
+        """Restores the layers' original behavior. It is idempotent."""
         if self._fleet:
             self._fleet.close()
 
@@ -156,7 +156,10 @@ class BatchNormControl:
         return max([clip.take_clipped_count() for clip in self._clips])
 
     def _check_callers(self, fleet: FleetBatchNorm, current: Round) -> None:
-        """Only a layer's own callers stop, so that no other worker can end the run by claiming to call one."""
+        """Raises ConfigError if a layer that this worker calls stays unmeasured.
+
+        Other workers' claims cannot cause that.
+        """
         for index in current.batch_norm.unmeasured_layers:
             if self._call_round_counts[index] >= _MAX_UNMEASURED_ROUND_COUNT:
                 raise ConfigError(

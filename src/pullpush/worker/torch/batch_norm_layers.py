@@ -22,7 +22,7 @@ MIN_TRACKED_BATCH_COUNT = 20
 
 
 class RedirectedLayers:
-    """The layers in the order of their registration. They are redirected from the first `redirect` until `close`."""
+    """The BatchNorm layers in order of registration, redirected from the first `redirect` until `close`."""
 
     def __init__(self, model: nn.Module) -> None:
         self._model = model
@@ -37,7 +37,7 @@ class RedirectedLayers:
         self._join: LayerJoin | None = None
 
     def redirect(self) -> None:
-        """Call before each round. The script may have moved, cast or replaced the layers since the last one."""
+        """Call before each round, since the script may have moved, cast or replaced the layers in the last round."""
         modules: list[Any] = list(filter(is_batch_norm, self._model.modules()))
         if modules != self.modules and [len(layer.running_var) for layer in modules] == self.channels.counts:
             self.close()  # `convert_sync_batchnorm` has given the new layers the aliases as their buffers.
@@ -57,7 +57,7 @@ class RedirectedLayers:
         self._redirection.enter_context(redirect_calls(self._model, handlers))
 
     def close(self) -> None:
-        """Gives the layers their own behavior back."""
+        """Restores the layers' original behavior."""
         self._redirection.close()
         self._redirected_ids = []
 
@@ -71,7 +71,7 @@ class RedirectedLayers:
         return gather_rows(self.get_buffers())
 
     def store_buffers(self, values: Doubles) -> Mask:
-        """Returns the layers that it has written: those whose values are all finite in their dtype."""
+        """Writes `values` to the layers whose values are all finite in their dtype, and returns those layers."""
         buffers = self.get_buffers()
         limits = np.array([torch.finfo(mean.dtype).max for mean, _ in buffers])[self.channels.layer_indices]
         is_stored: Mask = ~self.channels.find_layers(~(np.abs(values).max(axis=0) <= limits))
@@ -82,7 +82,7 @@ class RedirectedLayers:
         return is_stored
 
     def load_coefficients(self, coefficients: Doubles, averaging_rate: float) -> None:
-        """Takes a result of `FleetStatistics.compute_coefficients`."""
+        """Loads a result of `FleetStatistics.compute_coefficients` into the normalizers."""
         rows = self._move_rows(coefficients)
         targets = [part.coefficients[index] for index in range(len(rows)) for part in self.normalizers]
         torch._foreach_copy_(targets, [part for row in rows for part in row.split(self.channels.counts)])
@@ -122,7 +122,7 @@ class RedirectedLayers:
         return self.read_layer_values("value_count")
 
     def load_value_counts(self, value_counts: Doubles) -> None:
-        """Takes a result of `read_value_counts`."""
+        """Loads a result of `read_value_counts` into the normalizers."""
         for normalizer, count in zip(self.normalizers, value_counts.tolist(), strict=True):
             normalizer.load_value_count(count)
 
@@ -135,15 +135,17 @@ class RedirectedLayers:
         """Makes `find_first_layer` consider only later calls."""
         for normalizer in self.normalizers:
             normalizer.reset_call_index()
+        for device_index, call_count in enumerate(self._call_counts.values()):
+            call_count.fill_(device_index * len(self.modules))  # The first device's layers count as called first.
 
     def find_first_layer(self) -> int | None:
-        """Returns the layer that was called first, unless a frozen or unused one is registered before it."""
+        """Returns the layer that was called first, or None if a frozen or unused layer is registered before it."""
         call_indices = self.read_layer_values("call_index")
         index = int(np.argmin(call_indices))
         return index if np.isfinite(call_indices[: index + 1]).all() else None
 
     def compute_step_factors(self, optimizer: torch.optim.Optimizer) -> Doubles:
-        """Returns `MeanLimits.step_factors`. The module before a layer is taken to produce its input, if it fits."""
+        """Returns `MeanLimits.step_factors`. Assumes that a layer's input is from the preceding module if it fits."""
         momentum = max(float(group["momentum"]) for group in optimizer.param_groups)
         previous_modules = {module: previous for previous, module in itertools.pairwise(self._model.modules())}
         norms = {}
@@ -160,12 +162,12 @@ class RedirectedLayers:
         return factors[self.channels.layer_indices]
 
     def _move_rows(self, values: Doubles) -> Sequence[Tensor]:
-        """Makes one transfer to the first layer's device."""
+        """Returns the rows of `values` on the first layer's device, with a single transfer."""
         return torch.from_numpy(values).to(self.averages.sums, non_blocking=True).unbind()
 
     def _create_normalizers(self) -> list[Normalizer]:
         normalizers: list[Normalizer] = []
-        call_counts: dict[torch.device, Tensor] = {}
+        self._call_counts = call_counts = dict[torch.device, Tensor]()
         for layer, (mean, _) in zip(self.modules, self.get_buffers(), strict=True):
             first_index = torch.full((1,), float(len(call_counts) * len(self.modules)), device=mean.device)
             call_count = call_counts.setdefault(mean.device, first_index.float())
@@ -176,7 +178,7 @@ class RedirectedLayers:
 
 
 def _join_layers(normalizers: Sequence[Normalizer]) -> LayerJoin | None:
-    """DistributedDataParallel reduces gradients during the backward pass, and a join delays the gains' to its end."""
+    """Returns a LayerJoin, or None for mixed layers or under DDP, whose gradient reduction a join would delay."""
     template = normalizers[0].mean
     gains, biases = ([part.own_affine[index] for part in normalizers] for index in range(2))
     is_uniform = all(
@@ -199,7 +201,7 @@ def gather_rows(tensors_by_layer: Sequence[Sequence[Tensor]]) -> Doubles:
 
 
 def _is_first_module_batch_norm(model: nn.Module) -> bool:
-    """Embeddings and modules without parameters do not count."""
+    """Returns whether the first module is a BatchNorm layer, ignoring embeddings and modules without parameters."""
     for module in model.modules():
         has_parameters = bool(dict(nn.Module.named_parameters(module, recurse=False)))
         if is_batch_norm(module) or (has_parameters and not isinstance(module, nn.Embedding | nn.EmbeddingBag)):

@@ -20,7 +20,7 @@ from pullpush.worker.torch.tensors import describe_tensors, get_tensors
 
 
 class LayerCatalog:
-    """Masks and `index` arguments refer to `modules`. A module whose buffers are not in the state dict is left out."""
+    """Masks and `index` arguments refer to `modules`. A module whose buffers are not in the state dict is ignored."""
 
     def __init__(self, model: nn.Module, modules: Sequence[Any]) -> None:
         tensors = get_tensors(model)
@@ -34,7 +34,7 @@ class LayerCatalog:
         return np.isin(self._indices, list(layer_indices))
 
     def create_sample(self, index: int, offsets: Doubles, is_pretrained: bool) -> FirstLayerSample | None:
-        """Takes one module's result of `measure_offsets`. Returns None if it has not been measured."""
+        """Returns a sample of module `index`'s result of `measure_offsets`, or None if it has not been measured."""
         if self._indices[index] < 0 or not np.isfinite(offsets).all():
             return None
         means, log_deviations = offsets[:, :: -(-offsets.shape[1] // SAMPLED_CHANNEL_COUNT)]
@@ -44,7 +44,7 @@ class LayerCatalog:
     def create_report(
         self, callers: Mask, can_rebase: Mask | None, sample: FirstLayerSample | None, has_centered_inputs: bool | None
     ) -> BatchNormReport:
-        """`can_rebase` is None unless the round was a calibration round."""
+        """Returns the round's report. `can_rebase` is None unless the round was a calibration round."""
         epsilons = []
         if can_rebase is not None:
             for epsilon in np.unique(self._epsilons[self._epsilons > 0])[:MAX_EPSILON_COUNT].tolist():

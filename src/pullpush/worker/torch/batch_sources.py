@@ -1,4 +1,4 @@
-"""Reads an epoch of each kind of loader from a given position. `select_source` refuses a loader that cannot do that."""
+"""Reads an epoch of each kind of loader from a given position. `select_source` refuses other loaders."""
 
 import itertools
 from abc import ABC, abstractmethod
@@ -38,12 +38,12 @@ class Cursor:
     first_round: int
     """The round in which the worker started."""
     position: int
-    """The batches since the start of the run. A restarted worker counts a full round for each committed one."""
+    """The batches since the start of the run. A restarted worker counts every committed round as a full round."""
     epoch: int = 0
     offset: int = 0
     """The batches since the start of `epoch`."""
     epoch_shift: int = 0
-    """Added to `epoch`, once an indexed loader is ahead of the position at which a restart would continue."""
+    """Added to `epoch` once an indexed loader is ahead of the position at which a restart would continue."""
 
     @property
     def epoch_number(self) -> int:
@@ -52,10 +52,10 @@ class Cursor:
 
 
 class BatchSource(ABC):
-    """Before it yields a batch, a source has seeded the global generators from the cursor."""
+    """Reads batches from one kind of loader, and seeds the global generators from the cursor before each."""
 
     is_indexed = False
-    """Whether it reaches any position without loading a batch."""
+    """Whether the source can reach any position without loading a batch."""
 
     def __init__(self, loader: Any, seeds: Seeds, batches_per_step: int) -> None:
         self.loader = loader
@@ -139,7 +139,7 @@ class _MapStyleSource(BatchSource):
 
 
 class _StreamSource(BatchSource):
-    """A restart begins an epoch whose number is above that of any earlier one.
+    """A stream with `set_epoch`. A restart begins an epoch whose number exceeds every earlier epoch's.
 
     `set_epoch` need not change the order, so the restart also loads and discards the batches before its position.
     """
@@ -149,7 +149,7 @@ class _StreamSource(BatchSource):
         return position // self._batches_per_step, offset
 
     def _has_shuffling_sampler(self) -> bool:
-        """Only a map-style dataset's order is known: a subclass of DataLoader still takes it from its samplers."""
+        """Returns whether the loader is map-style and shuffles. Even a subclass of DataLoader follows its samplers."""
         if not isinstance(self.loader, DataLoader) or isinstance(self.loader.dataset, IterableDataset):
             return False
         samplers = _list_components(self.loader)[2:]
@@ -166,7 +166,7 @@ class _StreamSource(BatchSource):
 
 
 class _RepeatingSource(_StreamSource):
-    """The script has passed `allow_repeats`, so a restart skips nothing."""
+    """A stream with `allow_repeats`, for which a restart skips nothing."""
 
     def locate_position(self, position: int) -> tuple[int, int]:
         return position // self._batches_per_step, 0
@@ -182,7 +182,7 @@ class _StatefulSource(_StreamSource):
 
 
 class _FunctionSource(BatchSource):
-    """All calls of `create_batches` form one epoch, so that the cursor does not depend on where they end."""
+    """A function `create_batches`. All calls form one epoch, so the cursor does not depend on where each ends."""
 
     def locate_position(self, position: int) -> tuple[int, int]:
         return 0, position
@@ -202,7 +202,7 @@ class _FunctionSource(BatchSource):
 
 
 def select_source(loader: Loader[Any], seeds: Seeds, batches_per_step: int, *, allow_repeats: bool) -> BatchSource:
-    """Raises ConfigError for a loader whose batches a restarted worker would repeat, unless `allow_repeats`."""
+    """Returns the source for `loader`. Raises ConfigError if a restart would repeat batches, unless `allow_repeats`."""
     source_class: type[BatchSource]
     is_data_loader = isinstance(loader, DataLoader)
     dataset = loader.dataset if isinstance(loader, DataLoader) else None
@@ -232,11 +232,11 @@ def select_source(loader: Loader[Any], seeds: Seeds, batches_per_step: int, *, a
 
 
 def _adapt_samplers(loader: object, seeds: Seeds) -> Seeds:
-    """Returns the seeds for `loader`. A sampler with a seed of its own would give all workers the same order."""
+    """Reseeds samplers whose own seed would give all workers the same order, and returns the seeds for `loader`."""
     samplers = _list_components(loader)[2:]
     shared_seeds = replace(seeds, is_order_shared=True)
     for sampler in samplers:
-        # One with another number of replicas divides the data among the workers.
+        # A sampler with another number of replicas divides the data among the workers, and keeps its seed.
         if isinstance(sampler, DistributedSampler) and sampler.num_replicas == seeds.rank_count:
             sampler.seed = shared_seeds.derive_seeds(Purpose.SAMPLER, -1, 0, 1)[0]
         elif type(sampler).__name__ == "SeedableRandomSampler":  # Accelerate's, and so the Trainer's.
@@ -269,7 +269,7 @@ def _list_components(loader: object) -> list[Any]:
 
 
 def _divide_position(position: int, batches: Any) -> tuple[int, int]:
-    """Without a length, `_skip_to_cursor` finds the epoch."""
+    """Returns the epoch and the offset of `position`. Without a length, `_skip_to_cursor` finds the epoch."""
     try:
         return divmod(position, max(len(batches), 1))
     except (TypeError, NotImplementedError):

@@ -10,7 +10,7 @@ from pullpush.worker.torch.batch_norm_calls import REDIRECTION_ADVICE, has_own_s
 
 
 class BypassDetector:
-    """Copies the running means before a forward pass. Only a call that is not redirected changes one."""
+    """Copies the running means before a forward pass, which changes them only if a call is not redirected."""
 
     def __init__(self, model: nn.Module) -> None:
         self._entries = []

@@ -1,4 +1,4 @@
-"""What the drivers of an audited worker, a replay and a self-test have in common: the claim about a round."""
+"""The base of the drivers for an audited worker, a replay and a self-test, which all create a `ReplayClaim`."""
 
 from pullpush.protocol.audit import ReplayClaim, ReplayEnvironment
 from pullpush.worker.environment import get_world_size
@@ -9,7 +9,7 @@ from pullpush.worker.torch.round_driver import RoundDriver
 
 
 class ClaimingDriver(RoundDriver):
-    """A subclass decides the end of a round in `_has_enough_steps`."""
+    """A driver that tracks a round's claim. A subclass decides the end of a round in `_has_enough_steps`."""
 
     _draw_digest = ""
 
@@ -25,7 +25,7 @@ class ClaimingDriver(RoundDriver):
         super()._begin_steps(current)
 
     def _describe_environment(self) -> ReplayEnvironment:
-        """Adds the one setting of the steps that an edit of the cluster file can change."""
+        """Returns the replay environment with `run.clip_gradients`, the only editable setting that affects a step."""
         is_clipping = self._array_worker.config.run.clip_gradients is not False
         return self._local_round.describe_environment() | {"run.clip_gradients": str(is_clipping)}
 

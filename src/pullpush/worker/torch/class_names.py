@@ -1,8 +1,8 @@
 """Reads the label index of each class name from a loader's dataset.
 
-A shard may lack classes if the others keep their indices. A worker stops if more than f workers contradict it, and at
-least half of those with that class or index. Lists of over 4,096 classes, or with names of over 100 bytes, must be
-equal.
+A shard may lack classes if its remaining classes keep their indices. A worker stops if more than f workers, and at
+least half of the workers with that class or index, contradict it. Lists of over 4,096 classes, or with names of over
+100 bytes, must be equal.
 """
 
 from collections.abc import Iterable, Iterator, Mapping

@@ -18,7 +18,7 @@ _CUDA_RESULTS = {
     "get_rng_state_all": (),
     **dict.fromkeys(("set_device", "synchronize", "empty_cache", "set_rng_state_all")),
 }
-"""By function of `torch.cuda`: what it returns on a host with one GPU."""
+"""The result of each function of `torch.cuda` on a host with one GPU."""
 
 
 def _replace_device(value: object) -> object:
@@ -46,7 +46,7 @@ class _CpuMode(TorchFunctionMode):
 
 
 def redirect_cuda() -> None:
-    """Lasts for the rest of the process, which ends at the construction of its Worker."""
+    """Maps CUDA to the CPU for the rest of the process, which ends at the construction of its Worker."""
     _CpuMode().__enter__()  # type: ignore[no-untyped-call]
     for name, result in _CUDA_RESULTS.items():
         setattr(torch.cuda, name, lambda *_, result=result, **__: result)

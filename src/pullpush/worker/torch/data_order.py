@@ -36,13 +36,13 @@ class DataOrder:
         self.batches_per_step = 1
         self._round_number = 0
         self._past_step_count = 0
-        """The steps of a worker that has taken every step of the rounds before this one."""
+        """The step count of a worker that has taken every step of the earlier rounds."""
         self._cursor: Cursor | None = None
         self._source: BatchSource | None = None
         self._batches: Generator[Any, None, None] | None = None
 
     def select_loader(self, loader: Loader[Any], *, batches_per_step: int = 1, allow_repeats: bool = False) -> None:
-        """Call before the first round, and again to change the loader. Raises ConfigError for an unusable one."""
+        """Call before the first round, and again to change the loader. Raises ConfigError for an unusable loader."""
         if not isinstance(batches_per_step, int | np.integer) or batches_per_step < 1:
             raise ConfigError(f"batches_per_step = {batches_per_step!r}; expected a positive integer")
         previous = self._source
@@ -72,7 +72,7 @@ class DataOrder:
         if self.is_audited and self._source and not self._source.is_indexed:
             self._close_epoch()  # A replay calls `create_batches` at the start of its round.
         position = self._cursor.position
-        # This reaches the generators of the devices that are not seeded for each batch.
+        # Seeds the generators of the devices that are not seeded for each batch.
         torch.manual_seed(self._seeds.derive_seeds(Purpose.ROUND, current.number, position, 1)[0])
 
     def get_next_batch(self, step_count: int) -> Any:
@@ -104,7 +104,7 @@ class DataOrder:
             raise
 
     def suspend(self) -> None:
-        """Stops the workers of an indexed loader until the next batch. A stream stays open, as it cannot go back."""
+        """Stops an indexed loader's workers until the next batch. A stream stays open, since it cannot rewind."""
         if self._source and self._source.is_indexed:
             self._close_epoch()
 

@@ -1,4 +1,4 @@
-"""Makes a round's bits a function of its inputs and of the environment that `describe_environment` returns."""
+"""Makes a round's exact result depend only on its inputs and on the result of `describe_environment`."""
 
 import contextlib
 import functools
@@ -16,6 +16,7 @@ from pullpush.files import compute_hash
 from pullpush.protocol.audit import ReplayEnvironment
 
 _PACKAGES = "pullpush", "numba", "numpy", "pillow", "timm", "torchvision", "transformers"
+_CUDA_VARIABLES = "CUBLAS_WORKSPACE_CONFIG", "NVIDIA_TF32_OVERRIDE"
 
 _create_loader_iterator = DataLoader._get_iterator
 
@@ -27,7 +28,6 @@ def _create_iterator_without_draws(loader: DataLoader[Any]) -> Any:
 
 def enable_determinism() -> None:
     """Call before each round, because a trainer may set these options by itself."""
-    os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
     # Each pass over a DataLoader draws a seed, so a validation that replays skip would shift the next step's dropout.
     DataLoader._get_iterator = _create_iterator_without_draws  # type: ignore[method-assign,assignment]
     torch.use_deterministic_algorithms(True)
@@ -37,9 +37,10 @@ def enable_determinism() -> None:
 
 
 def describe_environment(model: nn.Module) -> ReplayEnvironment:
-    """Returns what selects the kernels of a round, and their order of summation."""
+    """Returns the properties that select a round's kernels and their order of summation."""
     devices = {parameter.device for parameter in model.parameters()}
     names = {torch.cuda.get_device_name(device) if device.type == "cuda" else device.type for device in devices}
+    cuda_variables = _CUDA_VARIABLES if any(device.type == "cuda" for device in devices) else ()
     _, cpu_name, cpu_features = cpu_target.target_context.codegen().magic_tuple()
     return {
         "device": ", ".join(sorted(names))[:200],
@@ -50,12 +51,13 @@ def describe_environment(model: nn.Module) -> ReplayEnvironment:
         "libc": " ".join(platform.libc_ver()),
         "torch": str(torch.__version__),
         **_read_versions(),
+        **{name: os.environ.get(name, "unset")[:200] for name in cuda_variables},
     }
 
 
 @functools.cache
 def _read_versions() -> dict[str, str]:
-    """Reads what is installed, because a replay can import fewer modules than a worker."""
+    """Returns the installed versions, not the imported ones, since a replay can import fewer modules than a worker."""
     versions = {}
     for name in _PACKAGES:
         with contextlib.suppress(importlib.metadata.PackageNotFoundError):

@@ -24,11 +24,11 @@ _ADVICE = (
 )
 _PR_SET_PDEATHSIG = 1
 _MAX_WEIGHT_DIFFERENCE = 1e-4
-"""Relative. Ranks on different kinds of device round their steps differently."""
+"""The largest relative difference between ranks. Different kinds of device round their steps differently."""
 
 
 def unwrap_model(model: nn.Module) -> nn.Module:
-    """Returns the module inside DistributedDataParallel, whose names are those of the run."""
+    """Returns the module inside DistributedDataParallel, whose tensor names are the run's."""
     uncompiled = getattr(model, "_orig_mod", model)
     return uncompiled.module if isinstance(uncompiled, DistributedDataParallel) else model
 
@@ -103,7 +103,7 @@ def fix_summation_order(model: nn.Module) -> None:
 
 
 def _average_in_rank_order(group: Any, bucket: GradBucket) -> torch.futures.Future[Tensor]:
-    """Sends as many bytes as a ring all-reduce, but does not overlap with the backward pass."""
+    """Averages a bucket in rank order. It sends as much as a ring all-reduce, but does not overlap with backward."""
     gradients, count = bucket.buffer(), group.size()
     padded = nn.functional.pad(gradients / count, (0, -len(gradients) % count))
     parts = torch.empty_like(padded)
@@ -130,10 +130,10 @@ def check_equal_weights(model: nn.Module, ranks: Ranks) -> None:
 
 
 def _check_single_process() -> None:
-    """It uses no collective operation, because the other ranks may never construct a Worker."""
+    """Raises ConfigError if several ranks would join as one worker. No collectives: other ranks may have no Worker."""
     has_process_group = distributed.is_available() and distributed.is_initialized()
     rank_count = distributed.get_world_size() if has_process_group else 1
-    if worker_count := os.environ.get("PULLPUSH_WORKER_COUNT"):  # set by the launcher, and inherited by every rank
+    if worker_count := os.environ.get("PULLPUSH_WORKER_COUNT"):  # Set by the launcher, and inherited by every rank.
         index = os.environ.get(WORKER_INDEX_VARIABLE)
         world_size = os.environ.get("WORLD_SIZE", "1")
         if "TORCHELASTIC_RUN_ID" in os.environ and world_size != "1":

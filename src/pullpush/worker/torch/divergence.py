@@ -1,4 +1,4 @@
-"""Notices that local training has diverged or stalled, and says what must be reset.
+"""Detects that local training has diverged or stalled, and decides what must be reset.
 
 A `GradScaler`, or a loop that skips non-finite losses, keeps a diverged model's weights finite. The worker resets as
 for NaN if the scale falls below 2^-24, or if the loop has skipped 256 batches in a row and the largest weight has grown
@@ -21,13 +21,13 @@ from pullpush.worker.torch.stall import StallDetector
 from pullpush.worker.torch.tensors import get_tensors
 
 _MAX_WEIGHT_GROWTH = 100
-"""Finite weights have diverged if a round multiplies the largest, or 1 if that is more, by this factor."""
+"""Finite weights have diverged if the largest exceeds this multiple of the largest committed weight, or of 1."""
 
 ResetReason = Literal["diverged", "optimizer-overflowed", "stalled"]
 
 
 class DivergenceMonitor:
-    """`committed` is the flat array that holds the committed parameters."""
+    """Monitors one worker's training. `committed` is the flat array of the committed parameters."""
 
     def __init__(
         self, model: nn.Module, optimizer: torch.optim.Optimizer, committed: Floats, worker_index: int
@@ -60,7 +60,7 @@ class DivergenceMonitor:
         return True
 
     def check_optimizer(self) -> None:
-        """Does the slow part of `find_reset_reason` ahead of it, after a round's last step."""
+        """Precomputes the slow part of `find_reset_reason`. Call it after a round's last step."""
         tensors = list_state_tensors(self._optimizer)
         self._is_optimizer_finite = _are_finite(tensor for tensor in tensors if tensor.ndim > 0)
 
@@ -95,7 +95,7 @@ class DivergenceMonitor:
         self.scalers.set_state(scaler_state)
 
     def _has_excessive_weights(self) -> bool:
-        """The loss overflows before the weights do, so a loop that skips such losses keeps them finite."""
+        """Returns whether the weights have exploded. A loop that skips overflowing losses keeps them finite."""
         limit = _MAX_WEIGHT_GROWTH * float(max(self._committed.max(initial=1), -self._committed.min(initial=0)))
         weights = [weight.detach() for weight in self._model.parameters() if weight.requires_grad and weight.numel()]
         return not all(float(weight.abs().max()) < limit for weight in weights)
@@ -107,5 +107,5 @@ class DivergenceMonitor:
 
 
 def _are_finite(tensors: Iterable[torch.Tensor]) -> bool:
-    """A finite sum settles a tensor ten times as fast as `isfinite`."""
+    """Returns whether all values are finite. Tests each sum first, which is ten times as fast as `isfinite`."""
     return all(tensor.detach().sum().isfinite() or tensor.isfinite().all() for tensor in tensors)

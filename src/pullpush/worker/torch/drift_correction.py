@@ -19,7 +19,7 @@ class _Group:
     names: list[str]
     parameters: list[Tensor]
     corrections: tuple[Tensor, ...]
-    """Not a list, which the search for moving averages would take for a copy of the parameters."""
+    """A tuple, since the search for moving averages would mistake a list for a copy of the parameters."""
     learning_rate_sum: float = 0.0
 
 
@@ -41,7 +41,7 @@ class DriftCorrection:
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def adopt_new_groups(self) -> None:
-        """A restarted or replayed worker adds a group within a round that the others have begun with it."""
+        """Includes the groups added since the round began, as by a restarted or replayed script that catches up."""
         optimizer, arrays, specs = self._optimizer, self._arrays, dict(self._specs)
         # Of parameters that are views of the same values, as in a transposed tie, only the last is corrected.
         trained = [parameter for parameter in list_optimizer_parameters(optimizer) if id(parameter) in specs]
@@ -56,7 +56,7 @@ class DriftCorrection:
                     group.names.append(spec.name)
                     if owners[_get_memory_range(parameter)] != spec.name:
                         continue
-                    group.parameters.append(parameter)  # not detached: a step may replace its `data`
+                    group.parameters.append(parameter)  # Not detached, since a step may replace its `data`.
                     group.corrections += (correction,)
             self._groups.append(group)
 

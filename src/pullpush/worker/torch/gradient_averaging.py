@@ -49,7 +49,7 @@ def attach_gradient_averaging(
 
 @torch.no_grad()
 def _average_gradients(group: Any, optimizer: Optimizer, weight: float) -> None:
-    """A parameter keeps a gradient of None only if no worker has one."""
+    """Averages the gradients over the workers. A gradient stays None only if it is None on every worker."""
     # A scaler calls a fused optimizer with scaled gradients, and even for a step that it skips.
     if getattr(optimizer, "found_inf", None):
         return

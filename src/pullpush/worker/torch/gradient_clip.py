@@ -20,7 +20,7 @@ class GradientClip:
     def __init__(self, optimizer: torch.optim.Optimizer) -> None:
         self._optimizer = optimizer
         self.average_norm = torch.zeros((), dtype=torch.float32, device="cpu")
-        """Zero until the first finite gradient that is not zero."""
+        """The running average of the norm; zero until the first finite, nonzero gradient."""
         self._clipped_count = self.average_norm.clone()
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
@@ -44,7 +44,7 @@ class GradientClip:
         is_clipped = norm > limit
         factor = (limit / norm).where(is_clipped, 1)
         for group_device, group in groups.items():
-            if not is_clipped.is_cpu or is_clipped:  # Only a CPU can skip the pass without a wait.
+            if not is_clipped.is_cpu or is_clipped:  # On other devices, this test would synchronize.
                 torch._foreach_mul_(group, factor.to(group_device))
         is_finite = norm.isfinite()
         updated = average.lerp(norm.minimum(limit), _AVERAGING_RATE).where(average > 0, norm)

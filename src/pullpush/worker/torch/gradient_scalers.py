@@ -10,7 +10,7 @@ _MIN_SCALE = 2.0**-24
 """Below this scale, a gradient of 1 underflows float16."""
 _RESET_SCALE = 2.0**16
 _CHECK_INTERVAL = 8
-"""Reading a scale waits for the device."""
+"""The skipped batches between two checks of the scales, since reading a scale synchronizes with the device."""
 
 
 class GradientScalers:
@@ -26,7 +26,7 @@ class GradientScalers:
         return self._batch_count % _CHECK_INTERVAL == 0 and self.reset_scales(_MIN_SCALE)
 
     def reset_scales(self, min_scale: float) -> bool:
-        """Returns whether any scale was below `min_scale`. One that is too high only costs a few skipped steps."""
+        """Resets each scale below `min_scale`, and returns whether any was. A high scale costs only a few steps."""
         used_scalers = (scaler for scaler in self._list_scalers() if getattr(scaler, "_scale", None) is not None)
         scalers = [scaler for scaler in used_scalers if scaler.get_scale() < min_scale]
         for scaler in scalers:

@@ -21,7 +21,7 @@ def assign_rates(optimizer: torch.optim.Optimizer, rates: list[Any]) -> None:
 
 
 def assign_options(group: dict[str, Any], options: dict[str, float]) -> None:
-    """Takes some of the names that `read_options` returns."""
+    """Sets `options`, whose names are those of `read_options`, in `group`."""
     for name, value in options.items():
         if name.startswith("betas"):
             group["betas"] = tuple(options.get(f"betas[{index}]", beta) for index, beta in enumerate(group["betas"]))

@@ -1,4 +1,4 @@
-"""The state of a complete reset, which a worker and an auditor each build alone."""
+"""The state of a complete reset, which a worker and an auditor each build independently."""
 
 import functools
 import gc
@@ -14,7 +14,7 @@ from pullpush.worker.torch.optimizer_state import OptimizerRollback
 
 
 class InitialState:
-    """That of all holders before the first round, but for the data's position and the schedulers' inferred units."""
+    """The state of all holders before the first round, except the data's position and the schedulers' units."""
 
     def __init__(
         self, holders: Mapping[str, StateHolder], rollback: OptimizerRollback, scalers: GradientScalers, data: DataOrder
@@ -27,9 +27,9 @@ class InitialState:
         self._state: CarriedState | None = None
 
     def save(self) -> CarriedState:
-        """The first call must precede the first round. The script may create its scaler until then."""
+        """Returns the initial state. The first call captures it, after the script has created its scaler."""
         if self._state is None:
-            self._rollback.restore_round_start()  # It undoes a trial step.
+            self._rollback.restore_round_start()  # Undoes a trial step.
             gc.collect()  # Otherwise a scaler that the script has dropped would be found in some processes only.
             arrays = CarriedState.from_holders(self._holders).arrays
             # Zeros that are never written take no memory.
@@ -42,15 +42,18 @@ class InitialState:
 
     @functools.cached_property
     def digest(self) -> str:
-        """It differs in a process that has loaded a checkpoint of the optimizer or the scaler."""
+        """A digest of the optimizer's and the scaler's initial state, which differs after loading a checkpoint."""
         arrays = self.save().arrays
         parts = {name: array for name, array in arrays.items() if name.startswith(("optimizer.", "divergence."))}
         return CarriedState(parts).compute_hash()[:8]
 
     def restore(self, description: str | None = None) -> str:
-        """Returns a description of the units, which a process cannot unlearn. Raises ValueError if one does not fit."""
+        """Loads the initial state, and returns the schedulers' inferred units as text, since a reset keeps them.
+
+        `description` is such a text to adopt. Raises ValueError if it does not fit.
+        """
         state = self.save()
-        self._scalers.invalidate_cache()  # A scaler that the loop has created since is in no state.
+        self._scalers.invalidate_cache()  # Finds any scaler that the loop has created since.
         try:
             state.load_into(self._holders)
         except ValueError as error:

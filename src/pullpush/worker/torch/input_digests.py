@@ -1,4 +1,4 @@
-"""Digests of what a round has read, which tell why a replay differs."""
+"""Digests of a round's inputs, which explain why a replay differs."""
 
 import random
 import struct
@@ -23,7 +23,7 @@ def compute_batch_digest(batch: Any) -> str:
 
 
 def update_draw_digest(previous: str) -> str:
-    """Adds the state of the global generators. Call it between batches, before they are seeded again."""
+    """Returns `previous` updated with the global generators' state. Call it between batches, before reseeding."""
     draws = struct.pack("<3d", torch.rand((), dtype=torch.float64, device="cpu"), np.random.random(), random.random())
     device_state = torch.cuda.get_rng_state().numpy().tobytes() if torch.cuda.is_initialized() else b""
     return blake3(previous.encode() + draws + device_state).hexdigest(8)

@@ -17,13 +17,13 @@ class Factors(NamedTuple):
 
     @classmethod
     def from_affine(cls, coefficients: Sequence[Tensor], gain: Tensor, bias: Tensor) -> "Factors":
-        """Takes the three rows of `FleetStatistics.compute_coefficients`."""
+        """Returns the factors for the three rows of `FleetStatistics.compute_coefficients`."""
         batch_scale, input_scale, shift = coefficients
         return cls(gain * batch_scale, gain * input_scale, bias.addcmul(gain, shift))
 
 
 class ErrorSums(NamedTuple):
-    """By channel: what a layer's backward pass knows, and its gain's gradient follows from."""
+    """The per-channel results of a layer's backward pass, from which its gain's gradient follows."""
 
     scale_errors: Tensor
     bias_errors: Tensor
@@ -31,14 +31,14 @@ class ErrorSums(NamedTuple):
     inverse_deviation: Tensor
 
     def compute_gain_errors(self, coefficients: Sequence[Tensor]) -> Tensor:
-        """The input is `normalized / inverse_deviation + mean`, so the whole map is affine in the normalized input."""
+        """Returns the gain's gradient. The input is `normalized / inverse_deviation + mean`, so the map is affine."""
         batch_scale, input_scale, shift = coefficients
         errors = self.scale_errors * batch_scale.addcdiv(input_scale, self.inverse_deviation)
         return errors.addcmul_(self.bias_errors, shift.addcmul(input_scale, self.mean))
 
 
 class JoinedPass:
-    """The factors of one forward pass. It has no reference to its autograd node, which has one to it."""
+    """The factors of one forward pass. Its autograd node refers to it, and it must not refer back."""
 
     def __init__(self, coefficients: Sequence[Tensor], gains: Sequence[Tensor], biases: Sequence[Tensor]) -> None:
         self._coefficients = coefficients
@@ -72,7 +72,7 @@ class JoinedPass:
 
 
 class _ParameterErrors(torch.autograd.Function):
-    """Its empty output is an input of every layer, so its backward pass follows all of theirs."""
+    """Computes all parameters' gradients. Its empty output is an input of every layer, so its backward runs last."""
 
     @staticmethod
     def forward(context: Any, joined: JoinedPass, *parameters: Tensor) -> Tensor:
@@ -97,7 +97,7 @@ class LayerJoin:
         """False while a parameter has a gradient hook, which would be called with None if its layer is skipped."""
         self._gains, self._biases = gains, biases
         self._versions: dict[int, tuple[int, ...]] = {}
-        """Of the parameters of each layer that has not been called in this pass."""
+        """The parameters' versions for each layer that has not been called in this pass."""
         self._pass: tuple[JoinedPass, Tensor]
 
     def end_pass(self) -> None:
@@ -119,5 +119,5 @@ class LayerJoin:
 
 
 def _get_versions(gain: Tensor, bias: Tensor) -> tuple[int, ...]:
-    """A pass has no gradient for a parameter that was frozen when it began."""
+    """Returns what identifies a pass's parameters, including `requires_grad`: a frozen one gets no gradient."""
     return gain._version, bias._version, gain.requires_grad, bias.requires_grad

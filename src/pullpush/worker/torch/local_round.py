@@ -43,7 +43,7 @@ class LocalWork:
 
 
 class LocalRound:
-    """Runs round after round: `begin`, `take_batch` while `needs_batch`, `finish`, `apply_outcome`.
+    """Runs each round as: `begin`, `take_batch` while `needs_batch`, `finish`, `apply_outcome`.
 
     The script's loop takes the steps. A round's upload and the next `CarriedState` are a function of the committed
     model, the `Round`, the state and `batch_count`. A worker keeps its state in place between rounds, so only
@@ -63,9 +63,9 @@ class LocalRound:
         self.round: Round | None = None
         """The round in progress; None before the first and after the run."""
         self.batch_count = 0
-        """The batches of this round, with which a replay ends it at the same point."""
+        """The number of batches in this round, by which a replay ends the round at the same point."""
         self.batch_digest = ""
-        """Of the round's first batch, in an audited run."""
+        """The digest of the round's first batch, in an audited run."""
         self._transfer = transfer
         self._ranks = transfer.ranks
         self._arrays = arrays = transfer.arrays
@@ -88,7 +88,7 @@ class LocalRound:
 
     @property
     def batches_per_step(self) -> int:
-        """The batches that the loop says it accumulates."""
+        """The number of batches that the loop declares to accumulate for one step."""
         return self._data.batches_per_step
 
     @property
@@ -114,7 +114,7 @@ class LocalRound:
         self._batch_norm.close()
 
     def export_state(self, current: Round, *, copy: bool = True) -> CarriedState:
-        """Call before `begin`. Returns the state from which round `current` starts; in full on rank 0.
+        """Call before `begin`. Returns the state from which round `current` starts, which is complete only on rank 0.
 
         Without `copy`, the optimizer's part is valid until the first step, and the rest until the upload is encoded.
         """
@@ -132,7 +132,7 @@ class LocalRound:
         return arrays | {"consensus.residual": self._arrays.consensus.residual}
 
     def import_state(self, state: CarriedState) -> None:
-        """Call before `begin`. Raises ValueError if `state` does not fit, after which only `reset_state` helps."""
+        """Call before `begin`. Raises ValueError if `state` does not fit; the caller must then call `reset_state`."""
         if not self.has_begun:
             self._initial_state.save()
         state.load_into(self._get_state_holders())
@@ -142,7 +142,7 @@ class LocalRound:
         return self._initial_state.restore(description)
 
     def list_group_keys(self) -> list[str]:
-        """See `OptimizerRollback`."""
+        """See `OptimizerRollback.list_group_keys`."""
         return self._rollback.list_group_keys()
 
     def describe_environment(self) -> ReplayEnvironment:
@@ -255,7 +255,7 @@ class LocalRound:
         }
 
     def _check_modes(self) -> None:
-        """BatchNorm's statistics depend on these at a round's start, when a replay's loop has not run yet."""
+        """Raises ConfigError if the loop changed a mode in this round, since a replay would start without it."""
         for name, value in self._describe_modes().items():
             if value != self._modes[name]:
                 raise ConfigError(
@@ -322,7 +322,7 @@ class LocalRound:
         self._steps.reset()
 
     def _start_steps(self, current: Round) -> None:
-        """Follows the script's code at the top of an epoch, which may freeze layers, and which a replay runs too."""
+        """Starts the steps after the script's code at the top of an epoch, which may freeze layers."""
         if self._phase == "paused":
             self._schedule.ignore_calls(False)
             self._load_start()

@@ -20,7 +20,7 @@ class _Mean:
     def __init__(self) -> None:
         self._pending = defaultdict[torch.device, list[Tensor]](list)
         self._totals: dict[torch.device, Tensor] = {}
-        """The sum and the count."""
+        """The sum and the count on each device."""
 
     def add_value(self, value: Tensor) -> None:
         pending = self._pending[value.device]
@@ -42,7 +42,7 @@ class _Mean:
 
 
 class LoggedMetrics:
-    """The values since the last `take_means`."""
+    """The values logged since the last `take_means`."""
 
     def __init__(self) -> None:
         self._means: dict[str, _Mean] = {}

@@ -5,6 +5,7 @@ from collections.abc import Callable
 import torch
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
+from torch.utils._pytree import tree_map_only
 
 from pullpush.algorithm.adjusted_loss import compute_adjustment
 
@@ -30,6 +31,7 @@ class AdjustedLoss(nn.Module):
     ) -> None:
         super().__init__()
         self.criterion = criterion
+        class_counts, reference_counts = tree_map_only(Tensor, Tensor.cpu, (class_counts, reference_counts))
         offsets, self._margin = compute_adjustment(class_counts, reference_counts, worker_count=worker_count)
         self._offsets = torch.from_numpy(offsets)
         self._classes = torch.arange(len(offsets))

@@ -12,7 +12,7 @@ from pullpush.worker.torch.unfreezing import Unfreezing
 
 
 class ModelTransfer:
-    """Every rank makes the same calls. The other ranks' `arrays` hold only what rank 0 has broadcast.
+    """Transfers the models. All ranks make the same calls, and the others' `arrays` hold what rank 0 broadcasts.
 
     The module of a worker with one rank may share `arrays.parameters`, which saves a copy and two passes over it.
     """
@@ -38,7 +38,7 @@ class ModelTransfer:
         """Sets the flat arrays to the start of round `current`, or to the committed model after the run."""
         arrays = self.arrays
         self.averages.find_copies()
-        if any(self.ranks.gather_objects(self.averages.has_averages)):  # A script may keep one on rank 0 alone.
+        if any(self.ranks.gather_objects(self.averages.has_averages)):  # A script may keep an average on rank 0 alone.
             self.load_commit()
             self.averages.follow_commit()
         if self.ranks.is_first:

@@ -6,12 +6,14 @@ at least 16 values.
 
 import contextlib
 import gc
+import itertools
 import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from functools import cached_property
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -21,19 +23,19 @@ from pullpush.errors import ConfigError
 from pullpush.worker.torch.instances import find_instances
 from pullpush.worker.torch.tensors import get_tensors
 
-Average = nn.Module | Iterable[Tensor]
-"""A copy of a module, or of its parameters."""
+Average = nn.Module | Iterable[Tensor] | Callable[[], Any]
+"""A copy of a module or of its parameters, or a function that returns one in a form that `_AverageViews` takes."""
 Shapes = tuple[Hashable, ...]
 
 _TENSOR_CLASSES = frozenset({Tensor, nn.Parameter})
 _SEARCH_TIME_FRACTION = 0.002
 _MAX_COPY_COUNT = 64
-"""Of one shape. The search takes longer with each, and a dataset's samples can have the shapes of a layer."""
+"""The most copies of one shape to examine. Each slows the search, and a dataset's samples can have a layer's shape."""
 _SAMPLE_SIZE = 48
 _MIN_FOUND_SIZE = 16
-"""Any change of a single value is an interpolation."""
+"""The smallest tensor that identifies an average, since any change of a single value is an interpolation."""
 _MAX_RELATIVE_ERROR = 1e-3
-"""An update of an average is an interpolation, exact but for rounding."""
+"""The tolerance for recognizing an average's update, which is an interpolation up to rounding errors."""
 
 
 class _Pair(NamedTuple):
@@ -45,11 +47,43 @@ class _Pair(NamedTuple):
     source: Tensor
 
     def get_copy(self) -> Tensor:
-        """A loop may update its average by assigning new tensors to the container."""
+        """Returns the container's current tensor, since a loop may update its average by assigning new tensors."""
         with contextlib.suppress(LookupError):
             if _describe_tensor(tensor := self.container[self.key]) == _describe_tensor(self.source):
                 return tensor  # type: ignore[no-any-return]
         return self.first_tensor
+
+
+class _AverageViews:
+    """The parts of the average that `get_average` returns at each access, as tensors with the shapes of `sources`.
+
+    That average is a list or dict of tensors or NumPy arrays, or one flat vector.
+    """
+
+    def __init__(self, get_average: Callable[[], Any], sources: list[Tensor]) -> None:
+        self._get_average = get_average
+        self._sources = sources
+        self._offsets = list(itertools.accumulate((source.numel() for source in sources), initial=0))
+
+    def list_items(self) -> list[tuple[Hashable, Any]]:
+        """Returns the views by index, or [] if the average does not match `sources` or each call returns a copy."""
+        average = self._get_average()
+        if isinstance(average, Tensor | np.ndarray):
+            is_matching = average.shape == (self._offsets[-1],)
+        else:
+            is_matching = isinstance(average, list | Mapping) and len(average) == len(self._sources)
+        views = [self[index] for index in range(len(self._sources))] if is_matching else []
+        return [(index, view) for index, view in enumerate(views) if view.data_ptr() == self[index].data_ptr()]
+
+    def __getitem__(self, index: int) -> Tensor:
+        average = self._get_average()
+        if isinstance(average, Tensor | np.ndarray):
+            start, end = self._offsets[index : index + 2]
+            return torch.as_tensor(average)[start:end].view(self._sources[index].shape)
+        key = list(average)[index] if isinstance(average, Mapping) else index
+        if isinstance(average[key], np.generic):  # Arithmetic on an array without dimensions gives an immutable scalar.
+            average[key] = np.asarray(average[key])
+        return torch.as_tensor(average[key])
 
 
 class _Trace:
@@ -92,7 +126,7 @@ class _Follower:
             self._round_start = tuple(pair.get_copy().detach().clone() for pair in self.pairs)
 
     def measure_decay(self, traces: dict[int, _Trace]) -> None:
-        """Finds the part of the copy that the script's updates in this round have kept."""
+        """Measures the fraction of the copy that the script's updates in this round have kept."""
         pair, self._decay = self._sampled_pair, 1.0
         averages = traces[id(pair.first_tensor)].values
         if torch.equal(averages[0], averages[-1]):
@@ -113,7 +147,7 @@ class _Follower:
 
     @torch.no_grad()
     def follow_commit(self) -> None:
-        """The sources must hold the committed model. The first commit replaces whatever this process started with."""
+        """Moves the average toward the sources, which must hold the committed model. The first commit replaces it."""
         if self._has_started and not self._round_start:
             return
         for index, pair in enumerate(self.pairs):
@@ -124,9 +158,9 @@ class _Follower:
 
 
 class MovingAverages:
-    """Replaces each round's updates of an average, which follow this worker's steps, by one toward the commit.
+    """Replaces a round's updates of an average, which follow the local steps, by one update toward the commit.
 
-    `declared` has averages and their sources. Copies of any module of the model are found without that.
+    `declared` has averages and their sources. Copies of any module of the model are found without a declaration.
     """
 
     def __init__(self, model: nn.Module, declared: Iterable[tuple[Average, nn.Module]]) -> None:
@@ -152,7 +186,7 @@ class MovingAverages:
 
     @property
     def has_averages(self) -> bool:
-        """Whether `follow_commit` has anything to do."""
+        """Whether any copy is known to be an average, so that `follow_commit` must be called."""
         return any(follower.is_average for follower in self._followers)
 
     def find_copies(self) -> None:
@@ -162,7 +196,9 @@ class MovingAverages:
         if self._call_count > 2 and started_at < self._next_search_at:
             return
         self._followers = [follower for follower in self._followers if follower.is_average]
-        followed = [pair.get_copy() for follower in self._followers for pair in follower.pairs]
+        known_pairs = [pair for follower in self._followers for pair in follower.pairs]
+        # `first_tensor` is the key of a pair's trace, so no other follower may have it after the script replaced it.
+        followed = [tensor for pair in known_pairs for tensor in (pair.first_tensor, pair.get_copy())]
         self._followers += [_Follower(pairs, is_average=False) for pairs in _find_copies(self._model, followed)]
         self._next_search_at = started_at + (time.monotonic() - started_at) / _SEARCH_TIME_FRACTION
 
@@ -174,7 +210,7 @@ class MovingAverages:
         self.record_batch()
 
     def record_batch(self) -> None:
-        """Call after each batch. It does not wait for the device."""
+        """Call after each batch. It does not synchronize with the device."""
         for trace in self._traces.values():
             trace.record()
 
@@ -200,7 +236,7 @@ def _find_copies(model: nn.Module, followed: list[Tensor]) -> list[list[_Pair]]:
         sources[_describe_tensors(tensors)][tuple(map(id, tensors))] = tensors
     module_classes = {type(module) for module in model.modules() if next(module.parameters(), None) is not None}
     found: list[Any] = find_instances(Optimizer, Tensor, *module_classes)
-    # The model's own tensors are no copy, and neither is a second network that an optimizer trains, or its state.
+    # Excludes the model's own tensors, any second network that an optimizer trains, and the optimizers' state.
     excluded = [*followed, *get_tensors(model).values(), *(parameter.grad for parameter in model.parameters())]
     for attributes in (vars(part) for part in found if isinstance(part, Optimizer)):
         groups, states = attributes.get("param_groups", []), list(attributes.get("state", {}).values())
@@ -231,7 +267,7 @@ def _rank_parameter(parameter: Tensor) -> tuple[bool, int]:
 def _pair_containers(
     containers: list[Any], sources: Mapping[Shapes, Mapping[Hashable, list[Tensor]]], addresses: set[int]
 ) -> list[list[_Pair]]:
-    """Skips the tensors at `addresses`, and adds those that it pairs, so that a copy's parts are no further copies."""
+    """Pairs `containers` with `sources`. Skips the tensors at `addresses`, to which it adds the paired tensors."""
     copies = []
     for container in sorted(containers, key=len, reverse=True):
         items = _list_items(container)
@@ -278,13 +314,18 @@ def _pair_tensors(container: Any, items: list[tuple[Hashable, Any]], sources: li
 
 
 def _pair_declared_tensors(average: Average, source: nn.Module) -> list[_Pair]:
-    copy = getattr(average, "module", average)  # torch's AveragedModel and timm's ModelEmaV3 hold the copy there.
-    copy = get_tensors(copy) if isinstance(copy, nn.Module) else copy
-    items = _list_items(container := copy if isinstance(copy, list | Mapping) else list(copy))
+    copy: Any = getattr(average, "module", average)  # torch's AveragedModel and timm's ModelEmaV3 hold the copy there.
+    if isinstance(copy, nn.Module):
+        copy = get_tensors(copy)
+    elif not (callable(copy) or isinstance(copy, list | Mapping)):
+        copy = [] if isinstance(copy, Tensor | np.ndarray) else list(copy)
     for sources in _list_copyable_tensors(source):
+        container = _AverageViews(copy, sources) if callable(copy) else copy
+        items = container.list_items() if callable(copy) else _list_items(container)
         has_same_shapes = _describe_tensors(sources) == _describe_tensors(tensor for _, tensor in items)
         if has_same_shapes and (pairs := _pair_tensors(container, items, sources)):
             return pairs
     raise ConfigError(
-        f"moving_averages: the {type(average).__name__} does not have the shapes of its source {type(source).__name__}"
+        f"moving_averages: the {type(average).__name__} does not have the shapes of its source "
+        f"{type(source).__name__}; for NumPy arrays or a flat vector, pass a function that returns them without a copy"
     )

@@ -14,8 +14,11 @@ from pullpush.protocol.layout import Array
 
 _STRUCTURE_NAME = "structure"
 _MAX_STRUCTURE_BYTES = 2**25
-"""Decoded JSON can take 20 times its size. The most tensors of a model, with five states each, need 13 MB."""
+"""Limits the JSON, which can take 20 times its size when decoded. The largest model, with five states per tensor, needs
+13 MB.
+"""
 _CONTAINER_CLASSES = {"list": list, "tuple": tuple}
+_CPU = torch.device("cpu")
 
 
 def flatten_state(state: Any, *, copy: bool = True) -> dict[str, Array]:
@@ -30,11 +33,14 @@ def flatten_state(state: Any, *, copy: bool = True) -> dict[str, Array]:
     return arrays
 
 
-def unflatten_state(arrays: Mapping[str, Array]) -> Any:
-    """Inverts `flatten_state`. Each tensor returns to a device of its type. `arrays` may be a hostile worker's."""
+def unflatten_state(arrays: Mapping[str, Array], device: torch.device = _CPU) -> Any:
+    """Inverts `flatten_state`. `arrays` may be a hostile worker's.
+
+    A state stores only each tensor's device type. The tensor goes to `device` if that has this type.
+    """
     if (size := arrays[_STRUCTURE_NAME].nbytes) > _MAX_STRUCTURE_BYTES:
         raise ValueError(f"the structure has {size} bytes; the limit is {_MAX_STRUCTURE_BYTES}")
-    return _decode_value(json.loads(arrays[_STRUCTURE_NAME].tobytes()), dict(arrays))
+    return _decode_value(json.loads(arrays[_STRUCTURE_NAME].tobytes()), dict(arrays), device)
 
 
 def _encode_value(value: Any, tensors: list[Tensor]) -> Any:
@@ -57,20 +63,20 @@ def _encode_value(value: Any, tensors: list[Tensor]) -> Any:
     raise ConfigError(f"the optimizer's state holds a value of type {type(value).__name__}, which needs a pickle")
 
 
-def _decode_value(value: Any, arrays: dict[str, Array]) -> Any:
-    """Removes each array that it copies, so that repeated references cannot multiply the size of a state."""
+def _decode_value(value: Any, arrays: dict[str, Array], device: torch.device) -> Any:
+    """Decodes `value`, and removes each used array so that repeated references cannot multiply a state's size."""
     match value:
         case ["tensor", name, dtype, shape, order, device_type]:
             content = torch.empty(arrays[name].shape, dtype=torch.uint8)
             content.numpy()[:] = arrays.pop(name)
             tensor = content.view(vars(torch)[dtype]).view(shape)
-            return tensor.permute(np.argsort(order).tolist()).to(device_type)
+            return tensor.permute(np.argsort(order).tolist()).to(device if device.type == device_type else device_type)
         case ["sparse", parts]:
-            return torch.sparse_coo_tensor(*_decode_value(parts, arrays), check_invariants=True)
+            return torch.sparse_coo_tensor(*_decode_value(parts, arrays, device), check_invariants=True)
         case ["dict", items]:
-            return dict(_decode_value(items, arrays))
+            return dict(_decode_value(items, arrays, device))
         case ["deque", members, max_length]:
-            return deque(_decode_value(members, arrays), max_length)
+            return deque(_decode_value(members, arrays, device), max_length)
         case [class_name, *members]:
-            return _CONTAINER_CLASSES[class_name](_decode_value(member, arrays) for member in members)
+            return _CONTAINER_CLASSES[class_name](_decode_value(member, arrays, device) for member in members)
     return value

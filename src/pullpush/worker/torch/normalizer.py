@@ -10,7 +10,7 @@ from pullpush.worker.torch.hidden_channels import find_hidden_channels
 from pullpush.worker.torch.joined_factors import ErrorSums, Factors, JoinedPass, LayerJoin
 
 _MAX_CACHED_VALUE_COUNT = 2**15
-"""On a CPU, one more pass over a larger input costs more than the four operators that it saves."""
+"""On a CPU, an extra pass over an input with more values costs more than the four operators that it saves."""
 _is_transforming = torch._C._are_functorch_transforms_active
 _backpropagate = torch.ops.aten.native_batch_norm_backward.default
 
@@ -36,9 +36,9 @@ class Normalizer:
         self._ones = self._zeros + 1
         self.coefficients = [self._zeros.clone() for _ in range(3)]
         self.mean, self.variance, self.batch_count = (self._zeros.clone() for _ in range(3))
-        """Of the calls in the plain form. A compiler needs tensors that share no memory."""
+        """The averages of the calls of `_normalize_plainly`. A compiler needs tensors that share no memory."""
         self.eager_averages = self.mean, self.variance
-        """Of the other calls. `BatchAverages` replaces them by views of one tensor for all layers."""
+        """The averages of the eager calls. `BatchAverages` replaces them by views of one tensor for all layers."""
         self.eager_batch_count = 0
         self.is_captured = False
         """Whether a CUDA graph may repeat a call, which changes no tensor's version."""
@@ -47,14 +47,14 @@ class Normalizer:
         self.sample_count = self._zeros.clone()
         """The samples in the largest batch so far."""
         self.is_hidden = self._zeros + (not is_input_candidate)
-        """1 for a channel that an earlier layer has computed, and 0 for one of the data."""
+        """1 for a channel that an earlier layer has computed, and 0 for a channel of the input data."""
         self.call_index = self._zeros + torch.inf
         """The value of `call_count`, which the layers on a device share, at this layer's first call."""
         self.has_other_affine = self._zeros.clone()
         """1 if a call had another gain or bias than the layer's parameters `own_affine`."""
         self.own_affine = own_affine
         self.join: tuple[LayerJoin | None, int] = None, 0
-        """With this layer's index in it."""
+        """The LayerJoin of this layer, if any, and the layer's index in it."""
         self._largest_counts = 0, 0
         self._call_count = call_count
         self._has_call_index = False
@@ -77,13 +77,14 @@ class Normalizer:
         self._has_call_index = False
 
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
-        """Replaces `batch_norm`."""
+        """Returns the layer's output, in place of `batch_norm`."""
         has_own_affine = gain is self.own_affine[0] and bias is self.own_affine[1]
         if not has_own_affine:
             self.has_other_affine.fill_(1)
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
-        is_compiling = torch.compiler.is_compiling()  # A changed attribute would then cause a second compilation.
+        # Under compilation, changing an attribute would cause a recompilation.
+        is_compiling = torch.compiler.is_compiling()
         counts = inputs.numel() // self._channel_count, inputs.shape[0]
         if is_compiling or counts[0] > self._largest_counts[0] or counts[1] > self._largest_counts[1]:
             self._record_counts(*counts)
@@ -136,7 +137,7 @@ class Normalizer:
 
 
 class _Normalization(torch.autograd.Function):
-    """Makes one or two passes over memory more than `batch_norm`, where the plain form makes five more.
+    """The eager normalization: one or two more passes over memory than `batch_norm`, against five in the plain form.
 
     In a `JoinedPass`, `gain` is the pass's token and `bias` is None.
     """
@@ -189,7 +190,7 @@ class _Normalization(torch.autograd.Function):
         return input_errors, None, None, None
 
 
-# `Function.apply` itself only prepares for the transforms of `torch.func`, in Python.
+# Bypasses `Function.apply`, whose Python code only prepares for the transforms of `torch.func`.
 _apply_normalization: Callable[..., Tensor] = vars(torch._C._FunctionBase)["apply"].__get__(None, _Normalization)
 
 

@@ -9,7 +9,7 @@ from pullpush.errors import ConfigError
 
 
 class OptimizerGroup(Optimizer):
-    """Has the parameter groups of all `members`. The script steps those, and never this."""
+    """Exposes the parameter groups of all `members`. The script steps the members, never the group."""
 
     def __init__(self, members: Sequence[Optimizer]) -> None:
         self.members = list(members)
@@ -26,7 +26,7 @@ class OptimizerGroup(Optimizer):
 
 
 def combine_optimizers(optimizers: Any, unwrap: Callable[[Any], Optimizer]) -> Optimizer:
-    """Takes one optimizer or a list of them. Raises ConfigError if that is empty, or has one of them twice."""
+    """Returns one optimizer for an optimizer or a list. Raises ConfigError if the list is empty or has duplicates."""
     members = list(map(unwrap, optimizers if isinstance(optimizers, list | tuple) else [optimizers]))
     if not members or len(set(map(id, members))) < len(members):
         raise ConfigError("pass Worker an optimizer, or a list that has each optimizer once")

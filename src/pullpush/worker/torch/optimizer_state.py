@@ -2,11 +2,14 @@
 
 import copy
 from collections.abc import Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
+import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.utils._pytree import tree_map_only
 
 from pullpush.protocol.layout import Array
 from pullpush.worker.torch.nested_state import flatten_state, unflatten_state
@@ -57,7 +60,7 @@ class OptimizerRollback:
         self._round_start_states = self._prepared_state = None
 
     def restore_round_start(self) -> None:
-        """Restores the copy, which stays valid. Without one, it is `reset`."""
+        """Restores the copy from `save_round_start`, which stays valid. Without a copy, restores the initial state."""
         self._restore_states(self._round_start_states or self._initial_states)
 
     def reset(self) -> None:
@@ -71,7 +74,7 @@ class OptimizerRollback:
         return self._prepared_state
 
     def export_state(self) -> dict[str, Array]:
-        """Names the parameters as the model does, since the loop may add a group later in another process.
+        """Returns the state by parameter name, since another process may add a parameter group at another time.
 
         The arrays share the memory of CPU tensors, so a step changes them.
         """
@@ -97,13 +100,13 @@ class OptimizerRollback:
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`."""
         tensors = dict(get_tensors(self._model))
-        self._restore_states({})  # That frees the memory for the new tensors.
-        parts, keys = unflatten_state(state)
+        self._restore_states({})  # Frees memory for the new tensors.
+        parts, keys = unflatten_state(state, next(self._model.parameters()).device)
         self._group_keys = set(keys)
         self._reset_count = int(state["reset_count"])
         self._restore_states(
             {
-                part: ({tensors[name]: value for name, value in by_name.items()} | shared_state, groups)
+                part: (_assign_to_parameters(by_name, tensors) | shared_state, groups)
                 for part, (by_name, shared_state, groups) in zip(_list_optimizers(self._optimizer), parts, strict=True)
             },
             must_copy=False,
@@ -118,6 +121,18 @@ class OptimizerRollback:
             part.state.update(_copy_state(state) if must_copy else state)
             for group, saved in zip(part.param_groups, groups, strict=False):
                 group.update({key: value for key, value in _copy_numbers(saved).items() if key in self._group_keys})
+
+
+def _assign_to_parameters(states: Mapping[str, Any], parameters: Mapping[str, Tensor]) -> dict[Tensor, Any]:
+    """Returns `states` by parameter, each on its parameter's device, since a model may span several devices."""
+
+    def move_tensor(device: torch.device, tensor: Tensor) -> Tensor:
+        return tensor.to(device) if tensor.device.type == device.type else tensor  # Adam keeps `step` on the CPU.
+
+    return {
+        parameters[name]: tree_map_only(Tensor, partial(move_tensor, parameters[name].device), state)
+        for name, state in states.items()
+    }
 
 
 def _copy_states(optimizer: Optimizer) -> OptimizerStates:

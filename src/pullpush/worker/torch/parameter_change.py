@@ -1,4 +1,4 @@
-"""Tells a round that has trained from one whose rate is negligible: see journal/batch-norm-warm-start.md."""
+"""Measures whether a round has changed the parameters significantly. See journal/batch-norm-warm-start.md."""
 
 from torch import nn
 
@@ -8,7 +8,7 @@ from pullpush.worker.torch.tensors import get_tensors
 SIGNIFICANT_CHANGE = 1e-3
 """If no tensor changes by this fraction, the BatchNorm statistics change by far less than a measurement's noise."""
 _MIN_SIZE = 1e-2
-"""The root mean square that a tensor near zero, such as a new bias, is taken to have."""
+"""The smallest root mean square that is assumed for a tensor near zero, such as a new bias."""
 
 
 class ParameterChange:
@@ -19,7 +19,7 @@ class ParameterChange:
         self._samples = sample_parameters(model)
 
     def measure_significance(self) -> float:
-        """Returns the part of a measured change of the statistics that is no noise: 1 after any ordinary round."""
+        """Returns the fraction of a measured change of the statistics that is not noise: 1 after any ordinary round."""
         tensors = get_tensors(self._model)
         largest_square = 0.0
         for name, start in self._samples.items():

@@ -1,7 +1,7 @@
 """Shrinks each layer's gradient along the strongest directions of its inputs, in the same way on every worker.
 
-Along those directions a worker converges to the optimum of its own shard within a round, so its update is biased.
-This is a low-rank form of FOOF (Benzing, 2022, arXiv:2201.12250). It is off without `Worker(input_shape=...)`, since
+Along those directions a worker converges to the optimum of its own shard within a round, so its update is biased. This
+is a low-rank form of FOOF (Benzing, 2022, arXiv:2201.12250). It is off unless `Worker(input_shape=...)` is given, since
 only the script knows what its model accepts. Turn it on for skewed shards: journal/input-preconditioner.md.
 """
 
@@ -15,9 +15,9 @@ from torch import Tensor, nn
 from pullpush.errors import ConfigError
 
 RANK = 16
-"""The largest eigenvalues of a layer's input covariance are lowered to the one of this rank."""
+"""The largest eigenvalues of a layer's input covariance are lowered to the eigenvalue of this rank."""
 _MIN_STEP_FACTOR = 0.01
-"""Keeps a layer whose inputs have a rank below RANK from stopping."""
+"""The smallest factor on a direction's step, so that a layer whose inputs have a rank below RANK still trains."""
 _SAMPLE_COUNT = 128
 _MAX_ROW_COUNT = 4096
 _SUBSPACE_SIZE = 32
@@ -37,7 +37,7 @@ def _draw_noise(*shape: int) -> Tensor:
 
 
 def _compute_padding(layer: nn.Conv2d, inputs: Tensor, axis: int) -> int:
-    """Returns at least enough for one patch, since a subclass may pad in its `forward`."""
+    """Returns the padding along `axis`: at least enough for one patch, since a subclass may pad in its `forward`."""
     extent = layer.dilation[axis] * (layer.kernel_size[axis] - 1) + 1
     padding = layer.padding[axis] if isinstance(layer.padding, tuple) else extent // 2 * (layer.padding == "same")
     return max(padding, (extent - inputs.shape[2 + axis] + 1) // 2)

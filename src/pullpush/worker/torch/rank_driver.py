@@ -11,7 +11,7 @@ _REPEATED_METHODS = {"apply_outcome", "begin", "export_state", "finish", "import
 
 
 class _AnnouncingRound:
-    """Stands for the `LocalRound` of rank 0."""
+    """A proxy of rank 0's `LocalRound`, which tells the other ranks to repeat each call in _REPEATED_METHODS."""
 
     def __init__(self, local_round: LocalRound, ranks: Ranks) -> None:
         self._local_round = local_round
@@ -44,7 +44,7 @@ class RankDriver:
         self._local_round = local_round
         self._announcing_round = _AnnouncingRound(local_round, ranks)
         self.driver: RoundDriver
-        """Exists on rank 0."""
+        """The driver, which exists only on rank 0."""
         driven_round = local_round if ranks.count == 1 else cast(LocalRound, self._announcing_round)
         self._run_on_first(lambda: setattr(self, "driver", create_driver(driven_round)))
 
@@ -57,11 +57,11 @@ class RankDriver:
         self._run_on_first(lambda: self.driver.finish_round())
 
     def is_round_over(self, step_count: int) -> bool:
-        """Returns False on the other ranks, with which `LocalRound` shares the decision."""
+        """Returns the driver's decision on rank 0, and False on the other ranks, which get it from `LocalRound`."""
         return self._ranks.is_first and self.driver.is_round_over(step_count)
 
     def close(self) -> None:
-        """Needs no other rank, since one may have failed."""
+        """Closes the driver and the ranks without a collective operation, since another rank may have failed."""
         if self._ranks.is_first:
             self.driver.close()
         self._ranks.close()

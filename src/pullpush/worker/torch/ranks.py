@@ -21,7 +21,7 @@ _Result = TypeVar("_Result")
 
 
 class Ranks:
-    """A worker that is one process. In a `RankGroup`, every rank must make the same calls in the same order."""
+    """The ranks of a single-process worker. In a `RankGroup`, every rank must make the same calls in the same order."""
 
     rank = 0
     count = 1
@@ -44,13 +44,13 @@ class Ranks:
         return result
 
     def send_result(self, result: object) -> None:
-        """Call on rank 0, while the others call `receive_result`."""
+        """Sends `result` from rank 0 to the other ranks, which must call `receive_result`."""
 
     def send_error(self, error: BaseException) -> None:
-        """Call on rank 0. The others' `receive_result` raises it."""
+        """Sends `error` from rank 0 to the other ranks, whose `receive_result` raises it."""
 
     def receive_result(self) -> Any:
-        """Call on the other ranks."""
+        """Returns the result that rank 0 sends, or raises its error. Call it on the other ranks."""
 
     def share_flags(self, step_count: int, *flags: bool) -> list[bool]:
         """Returns the `flags` of rank 0. Raises ConfigError if `step_count` differs."""
@@ -68,18 +68,18 @@ class Ranks:
         return [value]
 
     def gather_tensors(self, tensor: Tensor) -> Tensor:
-        """Returns a row with the flat `tensor` of each rank, on its device, for which the host does not wait."""
+        """Returns a row with the flat `tensor` of each rank, on its device, without synchronizing with the host."""
         return tensor[None]
 
     def broadcast_arrays(self, *arrays: Array) -> None:
         """Overwrites flat arrays with those of rank 0."""
 
     def close(self) -> None:
-        """Needs no other rank, and can be called again."""
+        """Releases the process group. It is idempotent, and needs no other rank."""
 
 
 class RankGroup(Ranks):
-    """All ranks of the default process group. Decisions travel over gloo, so that no device waits for them."""
+    """All ranks of the default process group. Decisions travel over gloo, so that no device has to synchronize."""
 
     def __init__(self) -> None:
         self.rank, self.count = distributed.get_rank(), distributed.get_world_size()
@@ -135,7 +135,7 @@ class RankGroup(Ranks):
     def close(self) -> None:
         # A thread of gloo that frees its last tensor while the interpreter exits aborts the process.
         if (group := vars(self).pop("_group", None)) and distributed.is_initialized():
-            with contextlib.suppress(ValueError):  # The script has destroyed it, and started another.
+            with contextlib.suppress(ValueError):  # The script has destroyed the group, and started another.
                 distributed.destroy_process_group(group)
 
     def _broadcast_object(self, value: object) -> Any:

@@ -1,4 +1,4 @@
-"""The continuous process of a self-test: a run of one worker with no servers, which records two rounds for replays."""
+"""The recording process of a self-test: a run of one worker without servers, which records two rounds for replays."""
 
 import math
 import os
@@ -25,11 +25,14 @@ _MISSED_ROUND = 2
 _FULL_ROUND = 3
 _RESET_ROUND = 4
 _SHORT_STEP_COUNTS = {1: 9, _MISSED_ROUND: 7, _RESET_ROUND: 5}
-"""23 steps precede the full round. That is prime, so a period in the loop has another phase than in a replay."""
+"""23 steps precede the full round. 23 is prime, so a periodic action in the loop has another phase in a replay."""
 
 
 class RecordingDriver(OfflineDriver):
-    """Round 2 is taken back once, round 3 continues, and round 4 follows a reset. An aggregate is half the update."""
+    """Records four rounds: round 2 is rolled back once, round 3 continues the state, and round 4 follows a reset.
+
+    Each aggregate is half of the worker's update.
+    """
 
     def __init__(self, array_worker: OfflineWorker, local_round: LocalRound, hooks: RoundHooks) -> None:
         super().__init__(array_worker, local_round, hooks)
@@ -106,7 +109,10 @@ class RecordingDriver(OfflineDriver):
             )
 
     def _check_accumulation(self, work: LocalWork) -> None:
-        """A round that ends in the middle of an accumulation would shift the loop's counter against a replay's."""
+        """Raises ConfigError if the loop accumulates another number of batches than `batches_per_step` declares.
+
+        A round that ends in the middle of an accumulation would shift the loop's counter against a replay's.
+        """
         divisor, declared = self._batch_count_divisor, self._local_round.batches_per_step
         if work.step_count > 1 and divisor != declared and divisor * work.step_count == self._local_round.batch_count:
             raise ConfigError(

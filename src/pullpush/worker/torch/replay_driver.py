@@ -1,4 +1,4 @@
-"""The rounds of a script that an auditor runs. The process exits after the last, so no code after the loop runs."""
+"""The rounds of a script that an auditor runs. The process exits after the last, before any code after the loop."""
 
 import contextlib
 import os
@@ -28,7 +28,7 @@ _KEPT_PARTS = "consensus.", "data.", "schedule."
 
 
 class OfflineDriver(ClaimingDriver):
-    """What a replay shares with the continuous process of a self-test."""
+    """The base of the drivers for a replay and for the recording process of a self-test."""
 
     _array_worker: OfflineWorker
 
@@ -46,7 +46,7 @@ class OfflineDriver(ClaimingDriver):
         )
 
     def _absorb_commit(self, commit: Commit, aggregate: list[Bytes]) -> CarriedState:
-        """Returns the state of the next round."""
+        """Applies `commit` with its `aggregate`, and returns the next round's state."""
         assert self._local_round.round is not None
         self._array_worker.apply_commit(commit, aggregate)
         self._local_round.apply_outcome(Outcome(is_included=True))
@@ -86,7 +86,7 @@ class ReplayDriver(OfflineDriver):
         self._begin_steps(current)
 
     def _has_enough_steps(self, step_count: int) -> bool:
-        """`LocalRound` ends any round at `run.local_steps`, whatever batch count the worker claims."""
+        """Ends the round at the claimed count. `LocalRound` ends it at `run.local_steps` whatever the worker claims."""
         if self._job.kind == "audit":
             return self._local_round.batch_count >= self._pending[0].claim.batch_count
         return self._job.kind == "cleared" and step_count >= self._pending[0].contribution.header.steps
@@ -123,7 +123,7 @@ class ReplayDriver(OfflineDriver):
             state.save_file(worker.inputs.get_state_path(self._pending[0].commit.round))
 
     def _explain_mismatch(self, replayed: ReplayedRound, names: list[str], digest: str) -> ReplayResult:
-        """Other draws excuse a worker from a conviction, which it can also avoid by withholding its state."""
+        """Describes a mismatch. Other random draws count as a missing state, which the worker could also cause."""
         claim, round_number = replayed.claim, replayed.commit.round
         detail = f"round {round_number} differs in: {', '.join(names)}"
         if claim.batch_digest != self._local_round.batch_digest:
@@ -137,7 +137,7 @@ class ReplayDriver(OfflineDriver):
         return ReplayResult(outcome="mismatch", mismatched_round=round_number, detail=detail, digest=digest)
 
     def _load_state(self, replayed: ReplayedRound, current: Round) -> str | None:
-        """Returns why the worker's state cannot be used, if it cannot."""
+        """Loads the round's starting state. Returns why the worker's state cannot be used, or None."""
         worker, claim = self._array_worker, replayed.claim
         try:
             if self._job.kind == "control":
@@ -159,7 +159,7 @@ class ReplayDriver(OfflineDriver):
         return None
 
     def _clear_state(self, state: CarriedState, current: Round) -> CarriedState:
-        """Returns `state` with the initial values of the parts that nothing but a replay checks."""
+        """Returns `state` with initial values in the parts that only a replay checks."""
         self._local_round.reset_state()
         initial = self._local_round.export_state(current, copy=False).arrays
         kept = {name: array for name, array in state.arrays.items() if name.startswith(_KEPT_PARTS)}

@@ -9,7 +9,7 @@ SchedulerUnit = Literal["round", "step", "epoch"]
 
 
 class RunLength(NamedTuple):
-    """`epochs` is None for a loop without epochs."""
+    """The length of a run. `epochs` is None for a loop without epochs."""
 
     rounds: int
     local_steps: int
@@ -24,15 +24,15 @@ class RunLength(NamedTuple):
 
     @property
     def coarse_unit(self) -> SchedulerUnit:
-        """What the script counts unless it counts steps."""
+        """The unit that the script counts unless it counts steps."""
         return "epoch" if self.epochs else "round"
 
     def count(self, unit: SchedulerUnit | None) -> int:
-        """Returns the length of the run in `unit`, by default the coarse one."""
+        """Returns the length of the run in `unit`, by default `coarse_unit`."""
         return self.locate(self.rounds, unit)
 
     def locate(self, schedule_round: int, unit: SchedulerUnit | None) -> int:
-        """Returns the units that are complete after `schedule_round` rounds."""
+        """Returns the number of `unit`s that are complete after `schedule_round` rounds."""
         if unit == "step":
             return schedule_round * self.local_steps
         return schedule_round if unit == "round" or not self.epochs else schedule_round * self.epochs // self.rounds

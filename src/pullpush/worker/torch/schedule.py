@@ -2,9 +2,9 @@
 
 A scheduler from a checkpoint is moved to the committed round. Each group of the optimizer's state dict gets the entry
 `pullpush_schedule_round`, so that a checkpoint from round 1 is recognized on any host. Setting only `lr` after loading
-one is refused if a schedule from the old `initial_lr` passes through that rate: a restarted worker could not tell it
-from a checkpoint. `add_param_group` is refused under a torch scheduler, since the group's rate would depend on when
-each worker started.
+a checkpoint is refused if a schedule from the old `initial_lr` passes through that rate: a restarted worker could not
+distinguish that rate from a checkpoint's. `add_param_group` is refused under a torch scheduler, since the group's rate
+would depend on when each worker started.
 """
 
 import contextlib
@@ -43,10 +43,12 @@ from pullpush.worker.torch.tensors import get_learning_rate
 
 _MAX_IRREGULAR_STEP_COUNT = 8
 _MAX_MISSING_CALL_FRACTION = 0.02
-"""A loop may leave out `scheduler.step()` whenever a gradient scaler changes its scale."""
+"""The tolerated fraction of missing `scheduler.step()` calls, which a loop may skip when a scaler changes its scale."""
 _UNITS: tuple[SchedulerUnit | None, ...] = None, "round", "step", "epoch"
 _ROUND_KEY = "pullpush_schedule_round"
-"""States the round in each group of an optimizer's checkpoint. A live entry would recompile a compiled step."""
+"""The key of the round in each group of an optimizer's checkpoint. It is not in the live groups, where it would
+recompile a compiled step.
+"""
 _UNIT_ADVICE = 'size the scheduler in rounds or in optimizer steps, and pass scheduler_unit="round" or "step" to Worker'
 
 
@@ -60,9 +62,9 @@ class _RoundState(NamedTuple):
 class Schedule:
     """Positions a scheduler at `schedule_round`, at its epoch, or at `schedule_round * local_steps + step_count`.
 
-    Until `close`, the loop's own `scheduler.step()` calls are only counted. Without an explicit unit they select it:
-    one call per optimizer step means steps, and no call means rounds. Any other pattern raises ConfigError, as does a
-    scheduler that does not fit the run or is more than a round ahead of it, and a rate that the loop assigns.
+    Until `close`, the loop's own `scheduler.step()` calls are only counted. Without an explicit unit they select the
+    unit: one call per optimizer step means steps, and no call means rounds. Any other pattern raises ConfigError, as
+    does a scheduler that does not fit the run or is more than a round ahead of it, and a rate that the loop assigns.
     """
 
     def __init__(
@@ -89,7 +91,7 @@ class Schedule:
         self._missing_call_count = 0.0
         self._round_state: _RoundState | None = None
         self._round_unit_error: ConfigError | None = None
-        """Raised if the unit turns out to be rounds. In steps, the rates are those of a checkpoint from round 1."""
+        """Raised if the unit turns out to be rounds. If it is steps, the rates fit a checkpoint from round 1."""
         self._group_count = len(optimizer.param_groups)
         self._peak_rates: list[float] = []
         self._round_factor = 1.0
@@ -137,11 +139,11 @@ class Schedule:
         self._group_count = len(groups)
 
     def ignore_calls(self, is_ignoring: bool) -> None:
-        """Between two epochs, the loop's `scheduler.step()` says nothing about the unit."""
+        """Sets whether to ignore `scheduler.step()`, which between two epochs says nothing about the unit."""
         self._is_ignoring_calls = is_ignoring
 
     def get_peak_rates(self) -> list[float]:
-        """Returns each group's highest rate up to the current position, whenever this worker started."""
+        """Returns each group's highest rate up to the current position, regardless of when this worker started."""
         return list(map(max, itertools.zip_longest(read_rates(self._optimizer), self._peak_rates, fillvalue=0.0)))
 
     def begin_round(self, schedule_round: int) -> None:
@@ -199,7 +201,7 @@ class Schedule:
 
     def check_rates(self) -> None:
         """Call after the script's code has run. Raises ConfigError if it changed a rate, a momentum or a decay."""
-        self.adopt_new_groups()  # Their options are recorded at the next step.
+        self.adopt_new_groups()  # The new groups' options are recorded at the next step.
         for index, (options, group) in enumerate(zip(self._options, self._optimizer.param_groups, strict=False)):
             for name, actual in read_options(group).items():
                 if actual != (expected := options.get(name, actual)):
@@ -262,7 +264,7 @@ class Schedule:
             return
         probe_rates = compute_first_rates(scheduler, [rate + 1 for rate in first_rates])
         if probe_rates is None or self._are_close(probe_rates, first_rates):
-            return  # The scheduler does not derive a rate from the last.
+            return  # The scheduler does not derive a rate from the previous rate.
         # Constructing a warm-up scales the rates that the optimizer had.
         base_rates = [
             rate * float(group.get("initial_lr", first)) / first if first else rate
@@ -300,7 +302,7 @@ class Schedule:
         return position
 
     def _are_close(self, first_rates: list[Any], second_rates: list[Any]) -> bool:
-        """The tolerance covers rounding, in float32 for a tensor, but not one step of a long schedule."""
+        """Compares rates with a tolerance that covers rounding, but not one step of a long schedule."""
         return all(
             math.isclose(first, second, rel_tol=3e-7 if isinstance(group["lr"], torch.Tensor) else 1e-11)
             for group, first, second in zip(self._optimizer.param_groups, first_rates, second_rates, strict=False)
@@ -325,7 +327,7 @@ class Schedule:
         self._restore_round_state(scheduler)
 
     def _reset_position(self, scheduler: LRScheduler, position: int) -> None:
-        """`position` is 0, or -1 to repeat the step that a scheduler takes in its constructor."""
+        """Resets the scheduler to `position`: 0, or -1 to repeat the step that it takes in its constructor."""
         for part in list_parts(scheduler):
             part.last_epoch, part._step_count = position, position + 1
             if isinstance(part, CosineAnnealingWarmRestarts):
@@ -340,17 +342,17 @@ class Schedule:
         restore_rates(scheduler)
 
     def _replay_options(self, scheduler: LRScheduler, initial_value: float) -> list[dict[str, float]]:
-        """Returns each group's options if all had begun at `initial_value`; nothing if the replay fails."""
+        """Returns each group's options as if all had begun at `initial_value`, or [] if the replay fails."""
         return self._replay_scheduler(scheduler, initial_value)[0]
 
     def _replay_peak_rates(self, scheduler: LRScheduler) -> list[float]:
-        """Returns the peaks that precede the position of a scheduler from a checkpoint."""
+        """Returns the peak rates before the position of a scheduler from a checkpoint."""
         return self._replay_scheduler(scheduler, None)[1] if self._position > 0 else []
 
     def _replay_scheduler(
         self, scheduler: LRScheduler, initial_value: float | None
     ) -> tuple[list[dict[str, float]], list[float]]:
-        """Replays from `initial_value`, or else `initial_lr`, and undoes that. Returns the options and peaks."""
+        """Replays the schedule from `initial_value` or `initial_lr`, returns the options and peaks, and undoes it."""
         position, counters = self._position, read_counters(scheduler)
         result: tuple[list[dict[str, float]], list[float]] = [], []
         attributes = [(vars(part), dict(vars(part))) for part in list_parts(scheduler)]  # A state dict may omit some.
@@ -400,7 +402,7 @@ class Schedule:
         for group, options in zip(self._optimizer.param_groups, group_options, strict=False):
             rate = options.pop("lr")
             group.update(options)
-            assign_options(group, {RATE_NAME: rate})  # A tensor stays the one that the script may hold.
+            assign_options(group, {RATE_NAME: rate})  # Keeps the same tensor, which the script may hold.
 
     def _copy_state(self, state: Any, parts: list[LRScheduler]) -> Any:
         return copy.deepcopy(state, {id(shared): shared for shared in (self._optimizer, *parts)})
@@ -442,7 +444,7 @@ class Schedule:
 
 
 class _FunctionScheduler(LambdaLR):
-    """Also applies the function to the parameter groups that are added later."""
+    """A LambdaLR that also applies its function to the parameter groups that are added later."""
 
     def get_lr(self) -> list[Any]:
         added_groups = self.optimizer.param_groups[len(self.base_lrs) :]

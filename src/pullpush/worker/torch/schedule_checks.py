@@ -84,7 +84,7 @@ def check_fit(scheduler: LRScheduler, unit: SchedulerUnit, length: RunLength, *,
     count = length.count(unit)
     if mismatch := find_mismatch(scheduler, count):
         raise ConfigError(f"{mismatch}, but the run has {count:,} {unit}s; {_SIZE_ADVICE}")
-    # A slow decay in rounds looks the same, so the script's own unit decides.
+    # A slow decay in rounds looks like a decay in steps, so an explicit unit skips this check.
     steps_per_unit = max(length.count("step") // count, 1)
     if unit != "step" and not is_explicit and (late_decay := find_late_decay(scheduler, count, steps_per_unit)):
         raise ConfigError(f'{late_decay}, but the run has {count:,} {unit}s; pass scheduler_unit="step" or "{unit}"')

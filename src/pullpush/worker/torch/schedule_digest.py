@@ -3,7 +3,7 @@
 Stepping a torch scheduler through a million steps takes seconds, and its last bits depend on the initial rate. Its
 parameters determine the same factors exactly. See journal/schedule-agreement.md.
 
-Initial rates may differ between workers, and `eta_min` along with them. A scheduler class of the user's is compared
+Initial rates may differ between workers, and `eta_min` along with them. A user-defined scheduler class is compared
 round by round. A worker that differs from at least half of a round's workers, and from more than f, raises ConfigError
 after two such rounds.
 """
@@ -51,7 +51,7 @@ def describe_schedule(scheduler: LRScheduler, positions: list[int]) -> list[str]
 
 
 def _describe_cycle(scheduler: LRScheduler) -> list[str]:
-    """These schedulers take absolute rates, whose ratios are the factors."""
+    """Returns the rate ratios of OneCycleLR and CyclicLR, which take absolute rates instead of factors."""
     ratios = []
     if isinstance(scheduler, schedulers.OneCycleLR):
         group = scheduler.optimizer.param_groups[0]
@@ -70,7 +70,7 @@ def has_custom_formula(scheduler: LRScheduler) -> bool:
 
 
 def describe_factor(factor: float) -> str:
-    """The offset keeps round factors, such as 1/32, away from the boundaries between two results."""
+    """Rounds `factor`. The offset keeps simple factors, such as 1/32, away from the rounding boundaries."""
     return f"{factor / _FACTOR_RESOLUTION + 1 / math.pi:.0f}"
 
 

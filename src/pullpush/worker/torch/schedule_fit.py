@@ -60,7 +60,8 @@ def is_sized_for(scheduler: LRScheduler, run_length: int) -> bool:
 def find_mismatch(scheduler: LRScheduler, run_length: int, phase: range | None = None) -> str | None:
     """Describes why the scheduler does not fit a run of `run_length` positions, or returns None.
 
-    `phase` is the positions at which it is active as a part of a SequentialLR; by default the whole run.
+    `phase` is the range of positions at which the scheduler is active as a part of a SequentialLR; by default the whole
+    run.
     """
     phase = range(run_length) if phase is None else phase
     if isinstance(scheduler, schedulers.SequentialLR):

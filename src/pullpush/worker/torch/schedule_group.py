@@ -80,7 +80,7 @@ class ScheduleGroup:
         return any(has_changed)
 
     def compute_digest(self) -> str:
-        """The part before `|` compares workers with equal initial rates, for which the first schedule stands."""
+        """Returns a digest of all schedules. The part before `|`, which includes the initial rate, is the first's."""
         first, *others = (member.compute_digest() for member in self.members)
         if not (others and first):
             return first

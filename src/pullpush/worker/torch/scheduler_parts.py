@@ -35,9 +35,9 @@ def list_parts(scheduler: LRScheduler) -> list[LRScheduler]:
 
 
 def restore_rates(scheduler: LRScheduler) -> None:
-    """Gives the optimizer the rates of the scheduler's position, since most schedulers derive a rate from the last.
+    """Gives the optimizer the rates of the scheduler's position, from which most schedulers derive the next rates.
 
-    They differ if the script has loaded a checkpoint of only one of the two.
+    The rates differ if the script has loaded a checkpoint of only the optimizer or only the scheduler.
     """
     rates = compute_first_rates(scheduler) if get_position(scheduler) == 0 else None
     if rates is None:
@@ -56,7 +56,10 @@ def _has_custom_step(scheduler: LRScheduler) -> bool:
 
 
 def compute_first_rates(scheduler: LRScheduler, rates: list[Any] | None = None) -> list[Any] | None:
-    """Repeats a scheduler's construction from `initial_lr`. The real one started from a checkpoint's rates, if any."""
+    """Returns the rates after constructing the scheduler from `rates` or `initial_lr`, or None if unknown.
+
+    The actual scheduler may have been constructed from a checkpoint's rates.
+    """
     groups = scheduler.optimizer.param_groups
     rates = rates or [group.get("initial_lr", group["lr"]) for group in groups]
     if isinstance(scheduler, SequentialLR | ChainedScheduler):

@@ -1,7 +1,8 @@
 """Gives Adam one second moment per tensor, as Adam-mini does (Zhang et al., 2024, arXiv:2406.16793).
 
-With one per element, Adam scales a small gradient up to a full step. The small gradients of the many workers that lack
-a class then outweigh the large gradients of the few that hold it. journal/adam.md has the measurements.
+With one second moment per element, Adam scales a small gradient up to a full step. The small gradients of the many
+workers that lack a class then outweigh the large gradients of the few that hold it. journal/adam.md has the
+measurements.
 """
 
 import math
@@ -14,11 +15,11 @@ from torch import nn
 from pullpush.algorithm.settings import SecondMoment
 
 _MAX_ELEMENTWISE_FRACTION = 0.032
-"""The part of a second moment that may come from an element's own gradients before it is averaged again."""
+"""The fraction of a second moment that may come from an element's own gradients before it is averaged again."""
 MAX_STEP_SIZE = 3.0
-"""In learning rates, about Adam's own bound. The mean alone would let a rarely used row take steps of 90."""
+"""The largest step, in learning rates; about Adam's own bound. Without it a rarely used row could step by 90."""
 _RARE_FEATURE_RATIO = 0.3
-"""A feature is rare if its mean second moment is below this part of the tensor's."""
+"""A feature is rare if its mean second moment is below this fraction of the tensor's."""
 
 
 def get_averaging_interval(decay: float) -> int:
@@ -41,7 +42,7 @@ def select_averaged_parameters(model: nn.Module, second_moment: SecondMoment) ->
 
 
 def find_linear_weight(model: nn.Module) -> torch.Tensor | None:
-    """Returns the weight of a linear model: one whose only matrix is that of an `nn.Linear`."""
+    """Returns the weight of a linear model, whose only matrix belongs to an `nn.Linear`, or None."""
     matrices = {name: parameter for name, parameter in model.named_parameters() if parameter.dim() > 1}
     if len(matrices) != 1:
         return None
@@ -50,9 +51,9 @@ def find_linear_weight(model: nn.Module) -> torch.Tensor | None:
 
 
 def find_feature_axes(model: nn.Module, second_moment: SecondMoment) -> dict[torch.Tensor, int]:
-    """Returns the weights that read the data's features, under "feature", each with the axis that indexes those.
+    """Under "feature", returns the weights that read the data's features, each with its feature axis.
 
-    They are the embeddings, and the first matrix if it is that of an `nn.Linear`.
+    These weights are the embeddings, and the first matrix if it belongs to an `nn.Linear`.
     """
     first_matrix = next((parameter for parameter in model.parameters() if parameter.dim() > 1), None)
     axes: dict[torch.Tensor, int] = {}
@@ -74,8 +75,8 @@ def average_second_moments(
 ) -> None:
     """Replaces the second moment of each of `parameters` by its mean, if due after step `step_index` of a round.
 
-    A rare input feature of `linear_weight` gets its own mean, or the frequent features would set its step. If any
-    other weight in `feature_axes` has a rare feature, each of its features does.
+    A rare input feature of `linear_weight` gets its own mean, or the frequent features would set its step. If any other
+    weight in `feature_axes` has a rare feature, each of its features gets its own mean.
     """
     # ADOPT clips its own steps, and its first moment is not in units of the gradient.
     is_adopt = any(base.__name__.lower() == "adopt" for base in type(optimizer).__mro__)

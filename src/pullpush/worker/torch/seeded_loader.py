@@ -85,7 +85,7 @@ def _keep_batch(batch: Any) -> Any:
 
 
 def _initialize_worker(initialize: Callable[[int], None] | None, worker_id: int) -> None:
-    """The script's code finds its own dataset in `get_worker_info()`, whose fields are read-only."""
+    """Puts the script's own dataset into the read-only `get_worker_info()`, and calls `initialize`."""
     info: Any = get_worker_info()
     object.__setattr__(info, "dataset", info.dataset.dataset)
     if initialize:

@@ -16,7 +16,7 @@ _GENERATOR_CLASSES = torch.Generator, random.Random, np.random.RandomState, np.r
 
 
 class Purpose(IntEnum):
-    """What draws the random numbers. Each purpose has its own seeds."""
+    """The consumer of random numbers. Each purpose has its own seeds."""
 
     EPOCH = 0
     SAMPLER = 1
@@ -43,7 +43,7 @@ class Seeds:
         return struct.unpack(f"<{count}I", blake3(key).digest(4 * count))
 
     def seed_global_generators(self, purpose: Purpose, epoch: int, offset: int) -> None:
-        """Each library gets another seed, since all three use the Mersenne Twister."""
+        """Seeds torch, NumPy and Python, each with another seed, since all three use the Mersenne Twister."""
         torch_seed, numpy_seed, python_seed = self.derive_seeds(purpose, epoch, offset, 3)
         # `torch.manual_seed` formats a stack trace for each kind of device that is not in use.
         torch.default_generator.manual_seed(torch_seed)
@@ -53,7 +53,7 @@ class Seeds:
         random.seed(python_seed)
 
     def seed_own_generators(self, generators: list[Any], purpose: Purpose, epoch: int, offset: int) -> None:
-        """Takes a result of `list_own_generators`."""
+        """Seeds `generators`, which are a result of `list_own_generators`."""
         if not generators:
             return
         seeds = self.derive_seeds(purpose, epoch, offset, 3 + len(generators))[3:]

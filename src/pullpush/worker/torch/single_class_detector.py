@@ -12,9 +12,13 @@ from pullpush.algorithm.batch_norm.channel_map import ChannelMap, Mask
 from pullpush.algorithm.kernels import Doubles
 
 _MIN_SAMPLE_CORRELATION = 0.3
-"""Between the gradients of two samples. It is about 0.6 for one class, 0.1 for two, and 0.02 for ten."""
+"""The correlation between two samples' gradients that indicates one class. It is about 0.6 for one class, 0.1 for two,
+and 0.02 for ten.
+"""
 _MAX_UPDATE_COSINE = 0.97
-"""Between the worker's update and the fleet's. IID samples also share a gradient while a large bias is learned."""
+"""The largest cosine between the worker's update and the fleet's, since IID samples also share a gradient while a large
+bias is learned.
+"""
 _MIN_COSINE_COUNT = 8
 
 
@@ -25,13 +29,13 @@ class Observation:
     start: Doubles
     update: Doubles
     has_shared_gradient: Mask
-    """Per layer."""
+    """For each layer, whether the samples shared a gradient."""
     round_number: int = -1
-    """Set once a round had enough batches, and has changed a bias."""
+    """The observed round, or -1 until a round has had enough batches and has changed a bias."""
 
 
 class SingleClassDetector:
-    """Observes one round, and decides at the start of the next. `biases` has None for a layer without one."""
+    """Observes one round, and decides at the start of the next. `biases` has None for a layer without a bias."""
 
     def __init__(self, channels: ChannelMap) -> None:
         self._channels = channels
@@ -40,7 +44,7 @@ class SingleClassDetector:
         self._recorders: dict[int, _CosineRecorder] = {}
 
     def begin_round(self, round_number: int, biases: Sequence[Tensor | None]) -> bool | None:
-        """Returns whether the last round's samples shared a gradient that the fleet did not; None to observe one."""
+        """Returns whether the last round's samples shared a gradient that the fleet did not, or None if unobserved."""
         self.close()
         observation = self.observation
         values = self._read_biases(biases)
@@ -61,7 +65,7 @@ class SingleClassDetector:
             recorder.cosines.clear()
 
     def finish_round(self, round_number: int, biases: Sequence[Tensor | None], batch_sizes: Doubles) -> None:
-        """Call on the local model."""
+        """Completes the observation. Call it while `biases` hold the local model."""
         if not self._recorders:
             return
         observation = self.observation

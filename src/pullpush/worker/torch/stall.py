@@ -12,7 +12,7 @@ _MAX_BATCH_COUNT = 4096
 
 
 class StallDetector:
-    """Counts the batches since the last optimizer step. A diverged worker takes none, because a scaler skips them."""
+    """Counts the batches since the last optimizer step. A diverged worker takes no step, since a scaler skips them."""
 
     def __init__(self, optimizer: torch.optim.Optimizer, worker_index: int) -> None:
         self._optimizer = optimizer

@@ -116,7 +116,7 @@ class StepHooks:
         return call
 
     def _prepare_gradients(self, index: int, arguments: tuple[Any, ...], options: dict[str, Any]) -> _Call | None:
-        """With a closure, as in Lightning, the gradients exist only after its first call."""
+        """Transforms the gradients now or, with a closure as in Lightning, after the closure's first call."""
         closure = options.get("closure", arguments[1] if len(arguments) > 1 else None)
         if not callable(closure):
             self._transform_gradients(index)

@@ -32,7 +32,7 @@ def get_tensors(model: nn.Module) -> dict[str, Tensor]:
 
 
 def is_parameter(tensor: Tensor) -> bool:
-    """Also accepts a plain leaf tensor that requires a gradient, as in a module from `torch.jit.load`."""
+    """Returns whether `tensor` is a Parameter, or a leaf that requires a gradient as after `torch.jit.load`."""
     return isinstance(tensor, nn.Parameter) or (tensor.requires_grad and tensor.is_leaf)
 
 
@@ -122,10 +122,10 @@ def load_start(model: nn.Module, arrays: RoundArrays, *, shares_memory: bool = F
         _copy_values(tensor, values)
         if spec.kind != "parameter":
             continue
-        if tensor.element_size() < 4:  # rounding must not count as an update
+        if tensor.element_size() < 4:  # Rounding to a narrow dtype must not count as an update.
             convert_to_tensor(arrays.layout.get_view(spec, arrays.consensus.start)).copy_(tensor)
         elif shares_memory and type(tensor) is nn.Parameter and _is_flat(tensor):
-            torch.autograd.graph.increment_version(tensor)  # The array may have changed under it.
+            torch.autograd.graph.increment_version(tensor)  # The shared array may have changed.
             if tensor.data_ptr() != values.data_ptr() and _owns_memory(tensor):
                 tensor.data = values.as_strided(tensor.shape, tensor.stride())
 

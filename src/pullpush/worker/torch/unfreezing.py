@@ -1,4 +1,4 @@
-"""Unfreezes parts of a model at a point of the run, which a restarted worker finds without its predecessor."""
+"""Unfreezes parts of a model at a fixed point of the run, so that a restarted worker does the same."""
 
 import contextlib
 from collections.abc import Iterable, Iterator, Mapping
@@ -10,7 +10,7 @@ from pullpush.worker.torch.run_length import RunLength
 
 
 class Unfreezing:
-    """`starts` has each module's first epoch, or in a loop without epochs its number of frozen rounds."""
+    """Freezes and unfreezes modules. `starts` has each module's first trained epoch or, without epochs, round."""
 
     def __init__(self, starts: Mapping[nn.Module, int], optimized: Iterable[Tensor], run_length: RunLength) -> None:
         self._run_length = run_length
@@ -30,7 +30,7 @@ class Unfreezing:
 
     @contextlib.contextmanager
     def mark_trainable(self) -> Iterator[None]:
-        """Within it, the parameters are described as the run stores them. Afterwards they are as in round 1."""
+        """Makes the parameters trainable within the block, as the run stores them, then sets them for round 1."""
         for parameter in self.parameters:
             parameter.requires_grad_(True)
         yield

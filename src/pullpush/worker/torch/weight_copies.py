@@ -1,6 +1,6 @@
 """Refuses an optimizer that writes its own copy of the weights back, which would undo the synchronization.
 
-Having a copy is harmless (ASGD, Prodigy), so the check observes the optimizer's steps instead of its state.
+Merely having a copy is harmless (ASGD, Prodigy), so the check observes the optimizer's steps instead of its state.
 """
 
 import copy
@@ -50,7 +50,7 @@ def check_optimizer(optimizer: Optimizer) -> None:
 
 
 def _copy_optimizer(optimizer: Optimizer) -> Any:
-    """Copies the parameters too. `copy.deepcopy` would drop a subclass's attributes, and keep a scheduler's `step`."""
+    """Copies the optimizer and its parameters. `deepcopy` would drop a subclass's attributes, and keep `step`."""
     duplicate = object.__new__(type(optimizer))
     attributes = {name: value for name, value in vars(optimizer).items() if name != "step"}
     attributes |= {name: type(value)() for name, value in attributes.items() if name.endswith("_hooks")}
@@ -124,6 +124,6 @@ def _select_parameters(optimizer: Optimizer) -> list[Tensor]:
 
 
 def _get_fraction_along(change: Tensor, path: Tensor) -> float:
-    """Returns the part of `path` that `change` covers, or 0 if it has another direction, as a step or a clamp has."""
+    """Returns the fraction of `path` that `change` covers, or 0 if it has another direction, as a step has."""
     is_parallel = change @ path > _MIN_COSINE * change.norm() * path.norm()
     return float(change.norm() / path.norm()) if is_parallel else 0.0

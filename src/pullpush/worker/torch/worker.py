@@ -61,19 +61,23 @@ class Worker:
     Args:
         model: Its state dict must match the run's; ConfigError names the first difference. The ranks of a
             DistributedDataParallel are one worker, and each of them creates a Worker.
-        optimizer: Its steps are the local steps. Of a list, those of the first are.
-        cluster_file: Ignored under a launcher, which sets PULLPUSH_CLUSTER_FILE. Without both, it trains alone.
-        scheduler: One of torch or timm, or a function from the completed rounds or epochs to a learning-rate factor.
-            A list has one, or None, for each optimizer.
+        optimizer: Its steps are the local steps. Given a list, the first optimizer's steps are counted.
+        cluster_file: Ignored under a launcher, which sets PULLPUSH_CLUSTER_FILE. If neither is set, the worker trains
+            alone.
+        scheduler: A torch or timm scheduler, or a function from the completed rounds or epochs to a learning-rate
+            factor.
+            A list has a scheduler, or None, for each optimizer.
         scheduler_unit: What the scheduler counts. By default optimizer steps if the loop steps it after each of
-            them, and otherwise epochs or rounds. The worker positions it, and the loop's calls have no effect.
+            them, and otherwise epochs or rounds. The worker sets the scheduler's position, so the loop's calls of
+            `step` have no effect.
         input_shape: The shape of one sample, if the model takes one floating-point tensor. It turns on the
             preconditioner, which gains accuracy under skew.
         epochs: The number of equal parts into which `iterate_epochs` divides the run.
-        unfreeze: Parts of `model` that stay frozen for the given number of epochs, or without `epochs` of rounds.
+        unfreeze: Parts of `model` that stay frozen for the given number of epochs, or of rounds if `epochs` is None.
         moving_averages: Moving averages and their sources in `model`, as a dict or as pairs. A copy of the model or of
-            one of its modules needs no entry, unless it is a frozen part of the model.
-        index: This worker's identity; by default PULLPUSH_WORKER_INDEX.
+            one of its modules needs no entry, unless it is a frozen part of the model. For NumPy arrays, a flat vector
+            or a container that each update replaces, pass a function that returns the current average.
+        index: This worker's index; by default PULLPUSH_WORKER_INDEX.
         class_names: The class of each label index, which must agree with the other workers'. By default the dataset's
             `class_to_idx` or `classes`.
         on_round_start: Called before each round with a copy of the state from which it starts.
@@ -120,7 +124,10 @@ class Worker:
         batch_norm = BatchNormControl(model, optimizer, self.config)
 
         def join_run() -> tuple[Any, ...]:
-            """The launcher's first run of the script exits here, so all checks come first."""
+            """Constructs the ArrayWorker.
+
+            Under the launcher's initial-model capture it exits, so all checks come first.
+            """
             values = convert_to_arrays(tensors)
             if self.is_replay:
                 self.array_worker: ArrayWorker = OfflineWorker(values, self.config, specs, index)
@@ -156,7 +163,7 @@ class Worker:
 
     @property
     def is_replay(self) -> bool:
-        """Whether an auditor runs this script. It should then skip its logging, validation and checkpoints."""
+        """Whether an auditor is running this script, which should then skip logging, validation and checkpoints."""
         return REPLAY_DIRECTORY_VARIABLE in os.environ
 
     @property
@@ -170,7 +177,7 @@ class Worker:
         return self._local_round.step_count
 
     def log_metrics(self, values: Mapping[str, torch.Tensor | float]) -> None:
-        """Adds scalars, such as `{"loss": loss}`, to this round's means. It does not wait for the device."""
+        """Adds scalars, such as `{"loss": loss}`, to this round's means, without synchronizing with the device."""
         if self._ranks.is_first and not self.is_replay:
             self._driver.driver.metrics.add_values(values)
 
@@ -214,7 +221,8 @@ class Worker:
         Args:
             loader: A map-style DataLoader, a sequence, a stream with `set_epoch`, torchdata's StatefulDataLoader, or a
                 function `create_batches(start_step)`. Anything else raises ConfigError, unless `allow_repeats`.
-            batches_per_step: The batches that the loop accumulates, from which a restarted worker finds its position.
+            batches_per_step: The number of batches per optimizer step, from which a restarted worker computes its
+                position.
             allow_repeats: Accepts any iterable, although a restarted worker reads it from its beginning.
         """
         with record_loop() if self._ranks.is_first else record_config_errors():
@@ -227,7 +235,11 @@ class Worker:
 
     @record_config_errors()
     def select_loader(self, loader: Loader[Any], *, batches_per_step: int = 1, allow_repeats: bool = False) -> None:
-        """With the next three methods, it lets a framework that owns the loop do what `iterate` does."""
+        """Sets the source of batches, with the arguments of `iterate`.
+
+        A framework that owns the loop calls this method, `begin_epoch`, `prepare_batch` and `take_batch` in place of
+        `iterate`.
+        """
         loader, self._move_batch = unwrap_loader(loader)
         self._data.select_loader(loader, batches_per_step=batches_per_step, allow_repeats=allow_repeats)
         labels = find_class_labels(loader) if self._class_labels is None else self._class_labels
@@ -236,7 +248,7 @@ class Worker:
 
     @record_config_errors()
     def begin_epoch(self) -> int | None:
-        """Returns the epoch of the open round, at whose end `prepare_batch` returns False. None after the run."""
+        """Returns the open round's epoch, or None after the run. `prepare_batch` returns False at that epoch's end."""
         if not self._length.epochs:
             raise ConfigError("a loop with epochs needs their number; pass epochs= to Worker")
         self._begin_first_round()
@@ -247,7 +259,7 @@ class Worker:
         return self._epoch
 
     def prepare_batch(self) -> bool:
-        """Synchronizes if the round is over. Returns whether the run, and any epoch, has another batch."""
+        """Synchronizes if the round is over. Returns False at the end of the run or of the current epoch."""
         self._begin_first_round()
         while current := self.round:
             if self._epoch not in (None, self._length.locate(current.schedule_round, "epoch")):
@@ -260,7 +272,7 @@ class Worker:
         return False
 
     def take_batch(self) -> Any:
-        """Call after `prepare_batch`, once or for each batch of a step."""
+        """Returns the next batch. Call it after `prepare_batch`, once for each batch of a step."""
         batch = self._local_round.take_batch()
         return self._move_batch(batch) if self._move_batch else batch
 

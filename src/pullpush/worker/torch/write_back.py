@@ -1,4 +1,7 @@
-"""Refuses a wrapper or a loop that moves the weights toward an earlier value of theirs, after `optimizer.step()`."""
+"""Refuses a wrapper or a loop that moves the weights toward an earlier value of theirs, after `optimizer.step()`.
+
+A decay toward earlier weights, as in FedProx, is allowed up to MAX_UNDONE_FRACTION of the distance per step.
+"""
 
 import torch
 from torch import Tensor
@@ -10,13 +13,15 @@ from pullpush.worker.torch.weight_copies import MAX_UNDONE_FRACTION, WRITE_BACK_
 
 _SAMPLE_SIZE = 48
 _HISTORY_LENGTH = 8192
-"""Samples. A copy that is older is nearly the same on all workers, so it does not undo their synchronization."""
+"""The number of samples kept. An older copy is nearly equal on all workers, so it keeps them synchronized."""
 _MAX_CHECKED_COUNT = 16
-"""Changes per round. A write-back is among the largest, and a loop that clamps makes one in every step."""
+"""The changes to check per round. A write-back is among the largest, and a loop that clamps makes a change in every
+step.
+"""
 _MIN_CHANGED_COUNT = 8
 _MAX_RELATIVE_ERROR = 1e-3
 _MAX_ROUNDING_FRACTION = 0.14
-"""Of a change. Beyond it, the change's direction is unknown."""
+"""If the rounding error exceeds this fraction of a change, the change's direction is unknown."""
 _MIN_ROLLBACK_FRACTION = 0.95
 
 
@@ -77,7 +82,7 @@ def _join_samples(samples: list[Tensor]) -> Tensor:
 
 
 def _check_change(change: Tensor, history: Tensor, epsilon: float) -> None:
-    """`change` was added to the last row of `history`. A write-back is an interpolation, exact but for rounding."""
+    """Raises ConfigError if `change`, added to the last row of `history`, interpolates toward an earlier row."""
     rounding_error = epsilon / 2 * history[-1].norm()
     if rounding_error > _MAX_ROUNDING_FRACTION * change.norm():
         return

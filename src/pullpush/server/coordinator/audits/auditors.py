@@ -29,9 +29,9 @@ class _Auditor:
     environment_hash: str
     polled_at: float
     reached_at: float = -math.inf
-    """When the newest audit was assigned for which it received a state."""
+    """The assignment time of the newest audit for which the auditor received a state."""
     missed_at: float = -math.inf
-    """When it last reported a missing state."""
+    """When the auditor last reported a missing state."""
 
 
 @dataclass(frozen=True)
@@ -48,7 +48,7 @@ class AssignedAudit:
 
     @property
     def state_request(self) -> StateRequest | None:
-        """Of the first round, unless that is a reset. The replay derives the later states."""
+        """The request for the first round's state, or None after a reset. The replay derives the later states."""
         first, auditor = self.task.contributions[0], self.auditor
         if get_claim(first).is_reset:
             return None
@@ -62,9 +62,10 @@ class AssignedAudit:
 
 
 class AuditorPool:
-    """A missing state counts only at a retry, by an auditor that another worker has reached since the first miss.
+    """Tracks the auditors and their audits.
 
-    An auditor that workers cannot reach would otherwise retire the whole fleet.
+    A missing state counts only at a retry, by an auditor that another worker has reached since the first miss. An
+    auditor that workers cannot reach would otherwise retire the whole fleet.
     """
 
     def __init__(self, now: float) -> None:
@@ -74,6 +75,9 @@ class AuditorPool:
         """By `task.audit_id`."""
         self.deferred: dict[int, tuple[AssignedAudit, float]] = {}
         """By worker: an audit that awaits its retry, and when its state was reported missing."""
+        self.uninformed_workers: set[int] = set()
+        """Those that have neither been sent an order nor been sealed since a random pick. Such an absence cannot be a
+        reaction to the pick, so the retry waits for the worker: see journal/bugs/wrong-620-long-restart.md."""
         self._auditors: dict[str, _Auditor] = {}
         self._failing_names: set[str] = set()
         """The auditors whose newest audit, in any incarnation, was lost or lacked its state."""
@@ -82,7 +86,7 @@ class AuditorPool:
         self._sites = self._environment_hashes = np.array([], np.str_)
 
     def set_fleet(self, specs: Iterable[AuditorSpec], worker_sites: Sequence[str], history: AuditHistory) -> None:
-        """Takes the committed auditors, and each worker's site and newest claim."""
+        """Sets the committed auditors `specs`, and each worker's site and newest claimed environment."""
         self.specs = {spec.name: spec for spec in specs}
         self._auditors = {name: auditor for name, auditor in self._auditors.items() if name in self.specs}
         self.refuted_incarnations = history.ledger.refuted_auditors
@@ -91,7 +95,7 @@ class AuditorPool:
         self._environment_hashes = np.array([get_claim(row[-1]).environment_hash if row else "" for row in entries])
 
     def add_poll(self, name: str, poll: AuditorPoll, now: float) -> list[AssignedAudit]:
-        """Notes a heartbeat. Removes and returns the audits that the auditor no longer runs."""
+        """Records a heartbeat of the auditor `name`. Removes and returns the audits that it no longer runs."""
         auditor = self._auditors.get(name)
         if auditor is None or auditor.incarnation != poll.incarnation:
             environment_hash = compute_environment_hash(poll.environment)
@@ -109,7 +113,7 @@ class AuditorPool:
         return [self.assigned.pop(audit_id) for audit_id in orphan_ids]
 
     def remove_void_audits(self, rule_ids: Collection[int]) -> None:
-        """Keeps only the audits that the rule still runs."""
+        """Removes the audits whose `rule_id` is not in `rule_ids`."""
         self.assigned = {key: audit for key, audit in self.assigned.items() if audit.rule_id in rule_ids}
         self.deferred = {worker: entry for worker, entry in self.deferred.items() if entry[0].rule_id in rule_ids}
 
@@ -121,7 +125,7 @@ class AuditorPool:
         return task
 
     def finish_audit(self, audit: AssignedAudit, outcome: Outcome, now: float) -> None:
-        """Removes an audit that its auditor has reported, and notes whether that has received its state."""
+        """Removes a reported audit, and records whether its auditor received the worker's state."""
         del self.assigned[audit.task.audit_id]
         name = audit.auditor.name
         is_replayed = outcome in (Outcome.MATCH, Outcome.MISMATCH)
@@ -135,7 +139,8 @@ class AuditorPool:
     def pop_retry(self, name: str, is_readable: Mask) -> AssignedAudit | None:
         """Removes and returns a deferred audit that the auditor `name` can decide."""
         for worker, (audit, missed_at) in self.deferred.items():
-            if is_readable[worker] and self._auditors[name].reached_at > missed_at:
+            is_ready = is_readable[worker] and worker not in self.uninformed_workers
+            if is_ready and self._auditors[name].reached_at > missed_at:
                 del self.deferred[worker]
                 return audit
         return None
@@ -145,11 +150,11 @@ class AuditorPool:
         return name, self._auditors[name].incarnation
 
     def is_reachable(self, name: str) -> bool:
-        """Returns False from a missing state until that auditor has received one for a later audit."""
+        """Returns False if the auditor reported a missing state, and has received no state for a later audit."""
         return self._auditors[name].missed_at <= self._auditors[name].reached_at
 
     def find_withholding(self) -> set[int]:
-        """Returns the workers that missed a first timeout at an auditor that has received a later audit's state."""
+        """Returns the workers whose state timed out at an auditor that has received the state of a later audit."""
         workers = {audit.task.worker for audit in self.assigned.values() if audit.is_retry}
         for worker, (audit, _) in self.deferred.items():
             if (auditor := self._auditors.get(audit.auditor.name)) and auditor.reached_at > audit.assigned_at:
@@ -189,9 +194,10 @@ class AuditorPool:
         )
 
     def list_environments(self, site: str, now: float) -> list[ReplayEnvironment]:
-        """Returns the environments of the auditors of `site`, or none while they cannot judge a worker's.
+        """Returns the environments of the auditors of `site`, or an empty list while they cannot judge a worker's.
 
-        That is so until they have polled, and if no worker that they read has contributed with any of them.
+        They cannot judge until they have polled, nor if no worker whose shard they read has claimed one of their
+        environments.
         """
         names = [name for name, spec in self.specs.items() if spec.site in (None, site)]
         auditors = {name: self._auditors[name] for name in names if name in self._auditors}
@@ -203,7 +209,7 @@ class AuditorPool:
         return [] if claimed_hashes and claimed_hashes.isdisjoint(environments) else list(environments.values())
 
     def find_unverifiable(self, claims: Mapping[int, ReplayClaim], now: float) -> set[int]:
-        """Returns the workers whose environment no auditor of their own site has, while those can judge it."""
+        """Returns the workers whose claimed environment is not in a non-empty `list_environments` of their site."""
         sites = self._sites.tolist()
         hashes = {site: set(map(compute_environment_hash, self.list_environments(site, now))) for site in set(sites)}
         return {

@@ -16,17 +16,21 @@ from pullpush.protocol.roster import Dismissal, Roster
 from pullpush.server.coordinator.audits.weighing import POLICY
 
 _IRREGULARITIES = ReplacementReason.RESETS, ReplacementReason.ABSENT, ReplacementReason.FEW_STEPS
+MAX_START_FACTOR = 10
+"""A starting script excuses an absence for at most this multiple of `takeover_seconds`, since a hostile launcher can
+report a start forever.
+"""
 
 
 def add_dismissals(membership: Membership, dismissals: Iterable[Dismissal]) -> Membership:
-    """Returns `membership` with those of `dismissals` that it lacks."""
+    """Returns `membership` with each of `dismissals` added, unless it is already present."""
     roster = roster_changes.get_roster(membership)
     added = (dismissal for dismissal in dismissals if dismissal not in roster.dismissals)
     return replace(membership, roster=replace(roster, dismissals=(*roster.dismissals, *added)))
 
 
 def plan_replacements(membership: Membership, dismissals: Iterable[Dismissal], waiting_hosts: Set[str]) -> Membership:
-    """Commits each of `dismissals` for whose index a spare is waiting. The other hosts keep their indices."""
+    """Returns `membership` with each of `dismissals` for whose index a spare is waiting. The others are skipped."""
     for dismissal in dismissals:
         roster = roster_changes.get_roster(membership)
         if roster.hosts[dismissal.worker] == dismissal.host:
@@ -37,7 +41,7 @@ def plan_replacements(membership: Membership, dismissals: Iterable[Dismissal], w
 
 
 def plan_pardon(membership: Membership, workers: Set[int], state: AuditState) -> Membership:
-    """Withdraws every dismissal of `workers`, and the retirement or first mismatch of one that still has its index."""
+    """Returns `membership` with `workers` pardoned: of every dismissal, and of a retirement or first mismatch."""
     roster = roster_changes.get_roster(membership)
     roster_changes.resolve_hosts(roster, workers)
     is_barred = np.isin(state.standings.statuses, (Status.MISMATCHED, Status.RETIRED))
@@ -78,12 +82,14 @@ class ReplacementQueue:
 
     def __init__(self) -> None:
         self._listed_at: dict[Dismissal, float] = {}
+        self._starting_seconds: dict[Dismissal, float] = {}
+        self._postponed_at: float | None = None
 
     def update_entries(self, state: AuditState, roster: Roster, config: Config, now: float) -> None:
-        """Takes the rule's current list. `state` must reflect `roster`."""
+        """Updates the queue from the rule's `list_replacements`. `state` must reflect `roster`."""
         standings = state.standings
         replacements = list_replacements(state, np.array(config.shard_sizes), POLICY) if len(standings.statuses) else []
-        ignored_reasons = {ReplacementReason.CONVICTED}  # Like a revoked host's, those indices are vacant.
+        ignored_reasons = {ReplacementReason.CONVICTED}  # These indices are already vacant, like a revoked host's.
         if np.count_nonzero(standings.correction_failure_counts) > max(config.byzantine_count, 1):
             ignored_reasons.add(
                 ReplacementReason.WRONG_CORRECTIONS
@@ -94,6 +100,22 @@ class ReplacementQueue:
             if reason not in ignored_reasons
         )
         self._listed_at = {entry: self._listed_at.get(entry, now) for entry in entries}
+
+    def postpone_absences(self, sealed: Set[int], starting: Set[int], takeover_seconds: float, now: float) -> None:
+        """Excludes the time since the previous call from the absences of the workers `sealed` and `starting`.
+
+        The rule lists an absent worker for up to 60 rounds after its return.
+        """
+        seconds = 0.0 if self._postponed_at is None else now - self._postponed_at
+        self._postponed_at = now
+        self._starting_seconds = {
+            entry: self._starting_seconds.get(entry, 0) + (seconds if entry.worker in starting else 0)
+            for entry in self._listed_at
+            if entry.reason == ReplacementReason.ABSENT
+        }
+        for entry, total in self._starting_seconds.items():
+            if entry.worker in sealed or (entry.worker in starting and total <= MAX_START_FACTOR * takeover_seconds):
+                self._listed_at[entry] = min(self._listed_at[entry] + seconds, now)
 
     def list_due(self, takeover_seconds: float, now: float) -> list[Dismissal]:
         """Returns the entries in the order in which they get spares."""

@@ -1,10 +1,13 @@
-"""Hands out audits and applies their results: a pure state machine that takes the time as an argument."""
+"""Assigns audits and applies their results: a pure state machine that takes the time as an argument."""
+
+import logging
 
 import numpy as np
 from msgspec.structs import replace
 
+from pullpush.algorithm.audit.corrections import measure_correction_error
 from pullpush.algorithm.audit.inputs import Mask
-from pullpush.algorithm.audit.picks import assign_audit
+from pullpush.algorithm.audit.picks import assign_audit, list_retained_rounds
 from pullpush.algorithm.audit.state import Status, copy_table
 from pullpush.algorithm.audit.verdicts import Outcome, ReplayResult, Verdict, apply_result
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
@@ -20,27 +23,32 @@ _MAX_DETAIL_LENGTH = 300
 """Every later record repeats the detail of a conviction."""
 _LOST = ReplayResult(Outcome.LOST)
 
+_logger = logging.getLogger(__name__)
+
 
 class AuditDispatcher:
-    """Results wait in a queue until `apply_results`, since a sealed attempt replaces `history` when it commits.
+    """Queues results until `apply_results`, since a sealed attempt replaces `history` when it commits.
 
-    A conviction needs two replays with the same digest. The second is another auditor's if one is listed, and that
-    auditor must first have matched a round of another worker that is no older. See journal/faulty-auditors.md.
+    A conviction needs two replays with the same digest. Another auditor runs the second replay if one is listed. That
+    auditor must first be a witness: it must have matched another worker's round that is no older than the mismatched
+    round. See journal/faulty-auditors.md.
     """
 
     def __init__(self, history: AuditHistory, secret: bytes, now: float) -> None:
         state = history.state
-        for rule_id in history.state.running_audits:  # Their ids and their auditors were the previous leader's.
+        for rule_id in history.state.running_audits:  # These audits were assigned by the previous leader.
             state, _ = apply_result(state, rule_id, _LOST, POLICY)
         self.history = AuditHistory(state, history.ledger)
         self.pool = AuditorPool(now)
         self._secret = secret
         self._results: list[tuple[AssignedAudit, ReplayResult, AuditReport | None]] = []
         self._witnesses: dict[int, set[tuple[str, str]]] = {}
-        """By accused worker: the names and incarnations of the auditors that have reported such a match since."""
+        """By accused worker: the names and incarnations of the auditors that have become witnesses since the
+        accusation.
+        """
 
     def add_poll(self, name: str, poll: AuditorPoll, now: float) -> None:
-        """Notes the heartbeat of the auditor `name`, which must be listed."""
+        """Records the heartbeat of the auditor `name`, which must be listed."""
         self._results += [(audit, _LOST, None) for audit in self.pool.add_poll(name, poll, now)]
 
     def list_accused(self) -> list[int]:
@@ -84,6 +92,7 @@ class AuditDispatcher:
         standings = copy_table(state.standings, len(is_admitted))
         is_readable = pool.find_readable(name) & is_admitted
         needs_witness = self._exclude_accused(name, is_readable, is_paused=is_paused)
+        pool.uninformed_workers -= state.pins.keys()  # A worker can predict a pin, which would expire in its absence.
         if retry := pool.pop_retry(name, is_readable):
             return pool.add_audit(name, retry.rule_id, retry.task, now, is_retry=True)
 
@@ -91,14 +100,16 @@ class AuditDispatcher:
             is_verified = standings.verified_rounds >= state.revealable_evidence.round_number
             is_verified[list(state.pins)] = False
             is_readable &= ~is_verified
-        # Workers without weight go first, and those that withhold their states could keep an auditor to themselves.
+        # Workers without weight have priority, so workers that withhold their states could monopolize an auditor.
         is_control = is_readable & (standings.statuses == Status.ACTIVE)
         is_control[list(pool.deferred)] = False
         for mask in (is_readable,) if pool.is_reachable(name) else (is_control, is_readable):
             state, rule_id = assign_audit(state, mask, POLICY, self._secret)
             if rule_id is not None:
-                self.history = AuditHistory(state, self.history.ledger)
                 worker, rounds = state.running_audits[rule_id].worker, state.running_audits[rule_id].rounds
+                if worker not in list_retained_rounds(self.history.state):  # It may know of a pin or an earlier pick.
+                    pool.uninformed_workers.add(worker)
+                self.history = AuditHistory(state, self.history.ledger)
                 contributions = tuple(self.history.get_contribution(worker, number) for number in rounds)
                 task = AuditTask(
                     audit_id=0,
@@ -112,7 +123,7 @@ class AuditDispatcher:
         return None
 
     def _exclude_accused(self, name: str, is_readable: Mask, *, is_paused: bool) -> bool:
-        """Clears in `is_readable` the second replays that `name` must not run. Returns whether it lacks a witness."""
+        """Clears in `is_readable` the accused that `name` must not replay. Returns whether it is not yet a witness."""
         state, pool = self.history.state, self.pool
         evidence, can_witness = state.revealable_evidence, True
         if evidence and not is_paused:  # An auditor of attackers alone would never match a round.
@@ -140,6 +151,9 @@ class AuditDispatcher:
             result = ReplayResult(Outcome.MISSING_STATE)
             detail = f"the replays of {accusation.auditor} and {name} also differ from each other; {detail}"
         state, verdict = apply_result(self.history.state, audit.rule_id, result, POLICY)
+        if result.correction_sketches is not None and verdict in (Verdict.PASSED, Verdict.RESET):
+            error = measure_correction_error(running, result.correction_sketches)
+            _logger.info("worker %d, round %d: correction error %.3f of the tolerance", task.worker, rounds[-1], error)
         if verdict == Verdict.REPEAT:
             accusation = Accusation(
                 auditor=name,

@@ -1,4 +1,4 @@
-"""What a leader knows about past rounds and audits. The replicas store it in place of another rule's state."""
+"""The leader's record of past rounds and audits. The replicas store it in place of another rule's state."""
 
 import logging
 import math
@@ -20,7 +20,7 @@ from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.roster import Roster
 
 _RECENT_CONTRIBUTION_COUNT = 3
-"""The newest one, the revealable one, and the one that produced the latter's state."""
+"""The newest contribution, the revealable one, and the contribution that produced the revealable one's state."""
 
 _logger = logging.getLogger(__name__)
 
@@ -33,14 +33,16 @@ class Accusation(Struct, frozen=True, kw_only=True):
     round: int
     digest: str
     is_first_round: bool
-    """Whether the replay began with `round`, as the second will. Only then does a match prove the auditor faulty."""
+    """Whether the replay began with `round`, as the second replay will. Only then does a match prove the auditor
+    faulty.
+    """
 
 
 class Ledger(Struct, frozen=True, kw_only=True):
-    """The facts that the rule's state lacks."""
+    """The leader's audit data that is not in the rule's state."""
 
     contributions: dict[int, tuple[AuditedContribution, ...]] = {}
-    """By worker, oldest first: every one that an audit can still name, and always the newest."""
+    """By worker, oldest first: every contribution that an audit can still name, and always the newest."""
     tenures: dict[int, tuple[int, int]] = {}
     """The result of `_count_tenures` for the roster that the history reflects."""
     accusations: dict[int, Accusation] = {}
@@ -48,7 +50,9 @@ class Ledger(Struct, frozen=True, kw_only=True):
     refuted_auditors: dict[str, str] = {}
     """By name: the incarnation that reported a mismatch in a round that another auditor matched."""
     unreset_workers: frozenset[int] = frozenset()
-    """Those that were sealed while they had to reset. Each has since been ordered to, at the start of a round."""
+    """The workers that were sealed while they had to reset. Each has since received a reset order at the start of a
+    round.
+    """
     verdict_counts: dict[str, int] = {}
 
 
@@ -76,7 +80,10 @@ def list_sums(payload: Bytes) -> list[Floats]:
 
 
 class AuditHistory(Struct, frozen=True):
-    """Immutable, so that a thread can weigh a round from it. No worker may read it: it has unrevealed picks."""
+    """The rule's state and the ledger. Immutable, so that a thread can weigh a round from it.
+
+    No worker may read the history, since it has unrevealed picks.
+    """
 
     state: AuditState
     ledger: Ledger = Ledger()
@@ -89,7 +96,7 @@ class AuditHistory(Struct, frozen=True):
         return np.concatenate([np.frombuffer(part, np.uint8) for part in parts])
 
     def adopt_sums(self, payload: Bytes) -> "AuditHistory":
-        """Returns the history with the sums of `payload`, its encoding, which have been rounded since."""
+        """Returns the history with the sums from `payload`, which is this history's encoding after rounding."""
         histories = self.state.histories
         arrays = {
             name: sums.reshape(getattr(histories, name).shape)
@@ -116,7 +123,7 @@ class AuditHistory(Struct, frozen=True):
         return AuditHistory(self.state, replace(self.ledger, contributions=contributions))
 
     def follow_roster(self, roster: Roster) -> "AuditHistory":
-        """Returns the history without the past of each index that has had a handover or a pardon since."""
+        """Returns the history without the data of each index that has a new handover or pardon in `roster`."""
         previous, tenures = self.ledger.tenures, _count_tenures(roster)
         if tenures == previous:
             return self
@@ -132,7 +139,7 @@ class AuditHistory(Struct, frozen=True):
 
 
 def _count_tenures(roster: Roster) -> dict[int, tuple[int, int]]:
-    """Returns by index the number of its handovers, and of its host's pardons, unless both are 0."""
+    """Returns by index the number of handovers and of its host's pardons. Indices with neither are omitted."""
     handover_counts = Counter(handover.worker for handover in roster.handovers)
     pardoned_hosts = (dismissal.host for dismissal in roster.dismissals if dismissal.is_pardoned)
     pardon_counts = Counter(index for host in pardoned_hosts for index in roster.host_indices.get(host, ()))
@@ -140,7 +147,7 @@ def _count_tenures(roster: Roster) -> dict[int, tuple[int, int]]:
 
 
 def load_history(payload: Bytes, generation: int, head_round: int, tensor_count: int) -> AuditHistory:
-    """Returns the history to continue from. `payload` is that of the head or of an earlier round, or is empty.
+    """Returns the history to continue from. `payload` is the head's or an earlier round's history, or empty.
 
     Only the head's own history can name rounds, since workers have been told to keep only the states that it names.
     """

@@ -1,4 +1,4 @@
-"""The audits of one term of leadership, as the rounds, the roster and the requests see them."""
+"""The audits of one term of leadership: their interface to the rounds, the roster and the request handlers."""
 
 import logging
 import textwrap
@@ -20,6 +20,7 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import CONVICTION_REASON, Dismissal, Roster
 from pullpush.protocol.roster_changes import get_roster
 from pullpush.server.coordinator.audits import dismissals
+from pullpush.server.coordinator.audits.aggregates import AggregateSketches
 from pullpush.server.coordinator.audits.dispatcher import AuditDispatcher
 from pullpush.server.coordinator.audits.history import AuditHistory, load_history
 from pullpush.server.coordinator.audits.orders import create_orders
@@ -37,7 +38,7 @@ _logger = logging.getLogger(__name__)
 
 
 class AuditKeeper:
-    """From `seal_round` until that attempt ends, no audit starts and no result applies.
+    """Manages a term's audits. From `seal_round` until that attempt ends, no audit starts and no result applies.
 
     `on_change` is called with the workers whose orders have changed, and whenever a seal may have become possible.
     """
@@ -51,11 +52,12 @@ class AuditKeeper:
         history = load_history(run.rule_state.content, run.generation, run.head.round, tensor_count)
         self._stored_rounds = list_retained_rounds(history.state)
         self._dispatcher = AuditDispatcher(history, self._secret, time.monotonic())
+        self.aggregates = AggregateSketches(run.slicing)
         self._is_sealed = False
         self._events: list[AuditEvent] = []
-        """The verdicts for the next record, except the convictions, which it takes from its membership."""
+        """The verdicts for the next record, except the convictions, which the record takes from its membership."""
         self._convictions: list[Dismissal] = []
-        """Those that the membership lacks so far."""
+        """The convictions that are not yet in the committed membership."""
         self._replacements = dismissals.ReplacementQueue()
         self._orders: dict[int, AuditOrder] = {}
         self._changed = Signal()
@@ -77,7 +79,7 @@ class AuditKeeper:
     # The rounds
 
     def find_pause_reason(self) -> str | None:
-        """Returns why the run waits for a pardon, or for second replays."""
+        """Returns why the run waits for a pardon or for second replays, or None."""
         convicted, limit = self._roster.list_convicted_workers(), max(self._term.config.byzantine_count, 1)
         accused = sorted(set(self._dispatcher.list_accused()) - self._term.run.revoked - set(convicted))
         if (reason := find_pause_reason(convicted, limit)) or len(convicted) + len(accused) <= limit:
@@ -95,7 +97,7 @@ class AuditKeeper:
         return find_exclusions(self._dispatcher.history, round_number, claims, unverifiable, limit)
 
     def find_seal_obstacle(self, contributions: Mapping[int, Contribution]) -> str | None:
-        """Returns why the audits do not let `contributions`, which are at least a quorum, be sealed now."""
+        """Returns why the audits prevent sealing `contributions`, which are at least a quorum, or None."""
         if self._convictions:
             return f"committing the conviction of worker {self._convictions[0].worker}"
         exclusions, quorum = self.find_exclusions(contributions), self._term.config.quorum
@@ -114,13 +116,15 @@ class AuditKeeper:
         return f"{count} of {quorum} contributions have weight; {textwrap.shorten(details, 400)}"
 
     def seal_round(self, contributions: Mapping[int, Contribution]) -> SealedAudits:
-        """Returns the rule's inputs for an attempt. `contributions` has none of the exclusions."""
+        """Returns the rule's inputs for an attempt. `contributions` must have none of `find_exclusions`."""
         term, roster = self._term, self._roster
         run, config = term.run, term.config
         self._is_sealed = True
+        self._dispatcher.pool.uninformed_workers -= contributions.keys()
         memberships = run.membership, term.membership
         return SealedAudits(
             history=self._dispatcher.history,
+            parent_aggregate=self.aggregates.sum_slices(run.head.commit.id),
             round_number=run.head.round + 1,
             settings=run.slicing.manifest.get_algorithm(config),
             secret=self._secret,
@@ -141,31 +145,38 @@ class AuditKeeper:
             self._follow_membership()
 
     def commit_attempt(self, history: AuditHistory) -> None:
-        """Takes the history of the attempt that is now the head. The caller must announce the next round."""
+        """Adopts the `history` of the attempt that is now the head. The caller must announce the next round."""
         self._dispatcher.history = history
         self._stored_rounds = list_retained_rounds(history.state)
         self._events = []
         self._is_sealed = False
         self._follow_membership(is_announced=False)
 
-    def get_order(self, worker: int) -> AuditOrder:
-        """Returns the order for a worker's announcement."""
+    def reveal_order(self, worker: int) -> AuditOrder:
+        """Returns the order for a worker's announcement, and notes that the worker may now know of its audits."""
+        self._dispatcher.pool.uninformed_workers.discard(worker)
         return self._orders.get(worker, _NO_ORDER)
 
     def list_environments(self, worker: int) -> tuple[ReplayEnvironment, ...]:
-        """Returns the environments of which `worker` must have one, or none if it is not to be checked."""
+        """Returns the environments that `worker` may have, or an empty tuple if its environment is not checked."""
         site = self._term.config.worker_sites[worker]
         return tuple(self._dispatcher.pool.list_environments(site, time.monotonic()))
 
     # The roster
 
-    def plan_replacements(self, membership: Membership, waiting_hosts: Set[str]) -> Membership:
-        """Gives waiting spares the indices that the rule lists."""
-        due = self._replacements.list_due(self._roster.takeover_seconds, time.monotonic())
+    def plan_replacements(self, membership: Membership, waiting_hosts: Set[str], starting: Set[int]) -> Membership:
+        """Assigns waiting spares to the indices that the rule lists.
+
+        `starting` has the workers whose scripts are starting.
+        """
+        takeover_seconds, now = self._roster.takeover_seconds, time.monotonic()
+        sealed = {member.worker for member in self._term.run.head.sealed}
+        self._replacements.postpone_absences(sealed, starting, takeover_seconds, now)
+        due = self._replacements.list_due(takeover_seconds, now)
         return dismissals.plan_replacements(membership, due, waiting_hosts)
 
     async def pardon_workers(self, workers: Set[int]) -> None:
-        """Returns once the pardon is committed. Raises RefusedError for a worker that needs none."""
+        """Returns once the pardon is committed. Raises RefusedError for a worker that needs no pardon."""
         await self._term.change_membership(
             lambda membership: dismissals.plan_pardon(membership, workers, self._dispatcher.history.state)
         )
@@ -173,7 +184,7 @@ class AuditKeeper:
     # The auditors
 
     async def wait_for_task(self, name: str, poll: AuditorPoll) -> AuditTask | None:
-        """Takes the heartbeat of the auditor `name`, and returns an audit if it has room for one."""
+        """Records the heartbeat of the auditor `name`, and returns an audit if the auditor has an idle slot."""
         self._roster.check_auditor(name)
         self._dispatcher.add_poll(name, poll, time.monotonic())
         self._apply_results()
@@ -186,7 +197,7 @@ class AuditKeeper:
         return None
 
     def add_report(self, name: str, report: AuditReport) -> bool:
-        """Returns whether the audit was still running."""
+        """Records `report` from the auditor `name`. Returns whether the audit was still running."""
         self._roster.check_auditor(name)
         is_paused = self.find_pause_reason() is not None
         is_running = self._dispatcher.add_report(name, report, time.monotonic(), is_paused=is_paused)

@@ -1,4 +1,4 @@
-"""What each worker must keep, reset and send. Everything here becomes known to that worker."""
+"""The orders that tell each worker which states to keep and send, and whether to reset. The worker sees all of it."""
 
 from collections import defaultdict
 from collections.abc import Iterable

@@ -30,7 +30,7 @@ def serve_audits(
         return get_keeper().add_report(call.peer.name, report)
 
     async def handle_pardon(call: Call, workers: set[int]) -> bool:
-        await confirm_leadership()  # A refusal involves no write that would.
+        await confirm_leadership()  # A refusal makes no write that would confirm leadership.
         await get_keeper().pardon_workers(workers)
         return True
 

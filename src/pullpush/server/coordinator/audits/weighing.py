@@ -1,5 +1,6 @@
-"""The audited rule's part of one attempt: which contributions get weight, how much, and the history after it."""
+"""The audited rule's part of one attempt: which contributions get how much weight, and the resulting history."""
 
+import logging
 from collections import Counter
 from collections.abc import Mapping, Set
 from dataclasses import dataclass
@@ -7,12 +8,14 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from pullpush.algorithm.audit.corrections import apply_aggregate_sketch
 from pullpush.algorithm.audit.gaps import skip_round
 from pullpush.algorithm.audit.inputs import AuditInputs, Mask
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.state import AuditState, Status, copy_table
 from pullpush.algorithm.audit.verdicts import list_unaudited_workers
 from pullpush.algorithm.audit.weights import weigh_round
+from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.rules.interface import RuleInputs, RuleResult
 from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.algorithm.shard_weights import MAX_GAIN_FACTOR, compute_gain_factors
@@ -25,9 +28,11 @@ POLICY = AuditPolicy()
 _GAIN_FACTOR_TOLERANCE = 1e-9
 """A worker computes its factor from the fleet at its last join, which changes the last bits for equal shards."""
 
+_logger = logging.getLogger(__name__)
+
 
 def get_claim(contribution: Contribution | AuditedContribution) -> ReplayClaim:
-    """Returns the claim, without which aggregators accept no slice of an audited run."""
+    """Returns the header's claim, which is always present: aggregators refuse an audited run's slices without it."""
     assert contribution.header.replay is not None
     return contribution.header.replay
 
@@ -37,7 +42,7 @@ def find_exclusions(
 ) -> dict[int, str]:
     """Returns the workers in `claims` that are not sealed, since no audit could verify them, each with a reason.
 
-    They count as absent, so a spare takes over in time. More than `limit` = f `unverifiable` ones include an honest
+    They count as absent, so a spare takes over in time. More than `limit` = f `unverifiable` workers include an honest
     worker, which shows that an auditor's environment is at fault.
     """
     invalid = _find_invalid(history.state, round_number, claims)
@@ -74,7 +79,7 @@ def _find_invalid(state: AuditState, round_number: int, claims: Mapping[int, Rep
 
 @dataclass(frozen=True)
 class AuditedWeights:
-    """The result of one attempt. `history` is valid once it has committed."""
+    """The result of one attempt. `history` is valid once the attempt has committed."""
 
     result: RuleResult | None
     """None in a calibration round."""
@@ -84,7 +89,7 @@ class AuditedWeights:
 
     @property
     def unaudited_workers(self) -> tuple[int, ...]:
-        """Those that make the run degraded."""
+        """The workers whose lack of an auditor makes the run degraded."""
         return tuple(list_unaudited_workers(self.history.state))
 
 
@@ -93,6 +98,8 @@ class SealedAudits:
     """Everything that the audited rule needs for one sealed set, as of the seal."""
 
     history: AuditHistory
+    parent_aggregate: Floats
+    """The tensor sketches of the previous round's aggregate, with NaN for the unreported tensors."""
     round_number: int
     settings: ResolvedSettings
     secret: bytes
@@ -107,14 +114,17 @@ class SealedAudits:
     has_other_shards: bool
     """Whether workers may have started this round with other shard sizes, and so with other gain factors."""
     events: tuple[AuditEvent, ...]
-    """Those for this round's record."""
+    """The audit events for this round's record."""
 
     def weigh_round(self, sealed: RuleInputs, *, is_calibration: bool) -> AuditedWeights:
         """Runs the rule, except in a calibration round. `sealed` has the rows of `contributions`."""
         claims = [get_claim(contribution) for contribution in self.contributions.values()]
         is_reset = np.array([claim.is_reset for claim in claims])
+        if self.history.state.newest_evidence and np.isnan(self.parent_aggregate).any():
+            _logger.info("no sketch of aggregate %d; widening the corrections' tolerance", self.round_number - 1)
+        state = apply_aggregate_sketch(self.history.state, self.parent_aggregate)
         if is_calibration:
-            state = skip_round(self.history.state, self.round_number, sealed.workers, is_reset, sealed.worker_count)
+            state = skip_round(state, self.round_number, sealed.workers, is_reset, sealed.worker_count)
             return self._create_result(state, None, 1.0)
         rate_sums = np.array([np.frombuffer(claim.rate_sums, "<f4") for claim in claims], np.float64)
         # The rule extrapolates a rate sum to `run.local_steps`, but a worker only to the steps of this round.
@@ -129,7 +139,7 @@ class SealedAudits:
             has_auditor=self.has_auditor,
         )
         is_weightless = np.isin(sealed.workers, list(self.weightless))
-        weighed = weigh_round(self.history.state, inputs, self.settings, POLICY, self.secret, is_weightless)
+        weighed = weigh_round(state, inputs, self.settings, POLICY, self.secret, is_weightless)
         return self._create_result(weighed.state, weighed.result, weighed.correction_factor)
 
     def _create_result(self, state: AuditState, result: RuleResult | None, correction_factor: float) -> AuditedWeights:
@@ -151,7 +161,7 @@ class SealedAudits:
         return AuditedWeights(result, correction_factor, history, self.events)
 
     def _select_gain_factor(self, claimed: float, expected: float) -> float:
-        """Returns the factor for the replay, which a false claim then fails."""
+        """Returns the gain factor for the replay: `claimed` if valid, else `expected`, so that a false claim fails."""
         is_valid = (
             claimed <= MAX_GAIN_FACTOR if self.has_other_shards else abs(claimed - expected) <= _GAIN_FACTOR_TOLERANCE
         )

@@ -1,6 +1,11 @@
-"""When a restarted replica has proof that it knows of every exposed round. See journal/replica-currency.md.
+"""Decides whether a restarted replica provably knows every exposed round. See journal/replica-currency.md.
 
-An old or empty disk looks like a current one, so a replica's own disk proves nothing.
+An old or empty disk looks like a current one, so a replica's own disk proves nothing. Any of these is a proof:
+
+1. Every majority includes a replica that is ready.
+2. Every replica has answered, including any that was added but does not count yet. This is no proof if a head marker
+   names a round that no replica has now, or if most replicas have moved to new hosts without their directories.
+3. The commit log is a witness of the head, one other replica is ready, and no head marker names a missing round.
 """
 
 from pullpush.protocol.records import Record
@@ -13,7 +18,8 @@ def find_missing_proof(view: ReplicaView, witness_head: Record | None, min_move_
     """Returns None if no exposed round is newer than `view.newest_head` and `witness_head`, or else why to wait.
 
     `view` includes the restarted replica itself. `witness_head` is the head of a commit log that is rolled back only
-    while every replica holds every exposed round. `min_move_count` stands for moves that no entry has counted.
+    while every replica holds every exposed round. `min_move_count` accounts for moves from before entries had a
+    `move_count`.
     """
     replica_sets = view.replica_sets
     if view.resumable_round < view.resumption.last_round:
@@ -24,17 +30,17 @@ def find_missing_proof(view: ReplicaView, witness_head: Record | None, min_move_
         return missing_rounds
     if not view.list_absent() and not list_unproven_moves(view, min_move_count):
         return None
-    # The log has each round since its last rollback, and any ready replica has those before it.
+    # The log has each round since its last rollback, and any ready replica has the earlier rounds.
     if witness_head and replica_sets.names & view.ready.keys():
         return None
     return describe_wait(view) if view.list_absent() else _describe_moves(view, min_move_count)
 
 
 def list_unproven_moves(view: ReplicaView, min_move_count: int = 0) -> list[str]:
-    """Returns the replicas that cannot answer for their former hosts, if those alone could hold a later round.
+    """Returns the moved replicas whose former hosts may hold a later round, or [] if those hosts are too few.
 
-    A replica can if the newest head was committed after its move, or if its directory was ready on its last host or
-    the one before, from which the operator has then copied it. Every replica of `view` must have answered.
+    A moved replica is proven if the newest head was committed after its move, or if its directory was ready on its last
+    host or the host before, from which the operator has then copied it. Every replica of `view` must have answered.
     """
     head = view.newest_head
     counts = {
@@ -44,7 +50,8 @@ def list_unproven_moves(view: ReplicaView, min_move_count: int = 0) -> list[str]
         if spec.name == name
     }
     moved_names = [name for name, count in counts.items() if count > (head.get_move_count(name) if head else 0)]
-    # Round 0 waits for every replica, and no round follows the final one, so one that has stayed settles those cases.
+    # Round 0 waits for every replica, and no round follows the final round, so in both cases one unmoved replica is
+    # proof enough.
     if (head is None or head.commit.is_final) and len(moved_names) < len(view.replica_sets.names):
         return []
     names = sorted(
@@ -67,22 +74,23 @@ def _describe_moves(view: ReplicaView, min_move_count: int) -> str:
 def has_announced_address(view: ReplicaView, name: str) -> bool:
     """Returns whether every peer knew the newest move of replica `name` when it answered.
 
-    From then on, no acknowledgement of that peer counts beside one of the process that `name` replaces.
+    From then on, the peer's acknowledgements cannot form a majority with the process that `name` replaces.
     """
     lists = [status.server_list for status in view.valid.values()]
     return len({tuple(spec for spec in other.moves if spec.name == name) for other in lists}) <= 1
 
 
 def describe_wait(view: ReplicaView) -> str:
-    """Returns which replicas may hold rounds that those of `view` lack, and the operator's way to give those up."""
+    """Describes the replicas that may hold rounds that `view` lacks, and how the operator can discard those."""
     absent = ", ".join(view.list_absent()) or "a replica with the commit log's newest round"
     return f"waiting for {absent}, which may hold later rounds; {view.describe_remedy()}"
 
 
 def _describe_missing_rounds(view: ReplicaView) -> str | None:
-    """Returns None unless a head marker names a round that no replica has now.
+    """Describes a round that a head marker names but no replica has, or returns None.
 
-    Other markers cannot refute it, since they return with an image of their host. They can confirm a `pullpush resume`.
+    Other replicas' markers cannot refute a marker, since restoring a host's image restores an old marker. They can
+    confirm a `pullpush resume`.
     """
     positions = {name: status.marked_position for name, status in view.valid.items() if status.marked_position}
     head = view.newest_head
@@ -91,8 +99,8 @@ def _describe_missing_rounds(view: ReplicaView) -> str | None:
         for name, position in positions.items()
         if head is None or position > head.position or not view.resumption.knows_generation(position[0])
     )
-    are_given_up = all(view.resumption.supersedes(positions[name][0]) for name in names)
-    if not names or (are_given_up and view.replica_sets.intersects_every_majority(positions.keys() - names)):
+    are_discarded = all(view.resumption.supersedes(positions[name][0]) for name in names)
+    if not names or (are_discarded and view.replica_sets.intersects_every_majority(positions.keys() - names)):
         return None
     _, last_round = max(positions[name] for name in names)
     return (
@@ -103,7 +111,7 @@ def _describe_missing_rounds(view: ReplicaView) -> str | None:
 
 
 def _describe_kept_rounds(view: ReplicaView) -> str:
-    """A replica with given-up rounds answers, but serves none of the earlier rounds that `pullpush resume` kept."""
+    """Describes the wait for a round that `resume` kept. A replica with discarded rounds does not serve it."""
     last_round = view.resumption.last_round
     problem = f"waiting for a replica with round {last_round}, which `pullpush resume` kept"
     if names := sorted(name for name, status in view.statuses.items() if status.head_round > last_round):

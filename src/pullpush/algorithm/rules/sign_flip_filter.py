@@ -17,20 +17,26 @@ AGREEMENT_DECAY = 0.98
 TRUST_RANGE = (-0.5, -0.2)
 """The agreements at which trust is 0 and 1, as multiples of the median worker's."""
 RECOVERY_RANGE = (0.3, 0.6)
-"""The same for trust that was lost before. A worker that reverses half of its updates has an agreement near 0."""
+"""Like TRUST_RANGE, for recovering trust that was lost before. A worker that reverses half of its updates has an
+agreement near 0.
+"""
 MIN_SIGNAL_RATIO = 0.6
 """Trust changes only while all but 2f workers reach this multiple of the median agreement. As the learning rate
 vanishes, honest updates stop agreeing."""
 MAX_WEIGHT_RATIO = 3.0
 """A worker above this multiple of the mean weight is exempt. The model follows its data, so the others oppose it."""
 MIN_SUSPENDED_FRACTION = 0.7
-"""It is tested again once dominant_shards.py has removed this fraction of its weight above the cap."""
+"""An exempt worker is tested again once dominant_shards.py has removed this fraction of its weight above the cap."""
 REVERSAL_AGREEMENT = -0.3
 """Below this multiple of the round's median, an agreement is evidence that the worker has begun to reverse updates."""
 REVERSAL_SCORE_LIMIT = 12.0
-"""Of the sum of that evidence, which is a log-likelihood ratio. At the limit, a worker loses all of its trust."""
+"""Limit of the sum of a worker's evidence of reversal, which is a log-likelihood ratio. At the limit, the worker loses
+all of its trust.
+"""
 OVERSHOOT_RANGE = (2.0, 3.0)
-"""Of minus a worker's mean cosine with the previous aggregate, over the (f + 1)-th largest: from trust 1 to 0."""
+"""The overshoots at which trust is 1 and 0, as multiples of the (f + 1)-th largest. A worker's overshoot is minus its
+mean cosine with the previous aggregate.
+"""
 MIN_REFERENCE_OVERSHOOT = 0.15
 _MAX_SCORE_STEP = 7.0  # One round never reaches REVERSAL_SCORE_LIMIT.
 _MAX_SCORE = 36.0
@@ -69,25 +75,27 @@ def _filter_overshoots(state: FilterState, workers: Indices, cosines: Doubles, g
     return trust
 
 
-def filter_opposition(
+def filter_sign_flips(
     state: FilterState, inputs: RuleInputs, is_minority: NDArray[np.bool_], group_size: int, is_fragmented: bool
 ) -> Doubles:
     """Returns each contribution's trust, which is below 1 for at most `group_size` of them, and advances `state`.
 
-    `state.opposition_rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost.
-    A contribution with `is_minority` shares its bias with an honest worker, and loses nothing. With `is_fragmented`,
-    the others oppose an honest worker whose classes have too little weight, so that sum causes no further loss.
+    `state.agreement_rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost. A
+    contribution with `is_minority` shares its bias with an honest worker, and loses nothing. With `is_fragmented`, the
+    others oppose an honest worker whose classes have too little weight, so the sum of agreements causes no further
+    loss.
     """
-    rows, workers, directions = state.opposition_rows, inputs.workers, normalize_rows(inputs.sketches)
+    rows, workers, directions = state.agreement_rows, inputs.workers, normalize_rows(inputs.sketches)
     weighted = (1 - rows[workers, 1:]) * directions
     agreements = (directions * (weighted.sum(axis=0) - weighted)).sum(axis=1)
-    # Each round counts equally, so that the large agreement of the first rounds excuses nothing later.
+    # Each round counts equally, so that the large agreement of the first rounds does not outweigh later rounds.
     agreements /= max(np.median(np.abs(agreements)), 1e-6)
     rows[workers, 0] = AGREEMENT_DECAY * rows[workers, 0] + agreements
     is_exempt = inputs.shard_weights > MAX_WEIGHT_RATIO * inputs.shard_weights.mean()
     is_exempt &= state.exemption_rows[workers, -1] < MIN_SUSPENDED_FRACTION
     is_exempt &= state.aggregate_count >= _UNFITTED_ROUND_COUNT
-    # The agreements of an exempt worker must not count against it later. One that has lost trust needs them to recover.
+    # The agreements of an exempt worker must not count against it later. A worker that has lost trust keeps them, to
+    # recover.
     rows[workers[is_exempt & (rows[workers, 1] == 0)], 0] = 0
     is_reversed = _detect_reversals(state, workers, agreements, is_exempt, group_size) & ~is_minority
     rows[workers[is_reversed], 0] = np.minimum(rows[workers[is_reversed], 0], 0)

@@ -1,4 +1,4 @@
-"""A replica tells its peers which servers the run has, since a disk and a bundle can both predate a change."""
+"""Exchanges the server list with a replica's peers, since its disk and its bundle can both predate a change."""
 
 import asyncio
 import contextlib
@@ -8,27 +8,27 @@ from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.transport.service import Service
 
 _INTERVAL_SECONDS = 0.5
-INTRODUCTION_SECONDS = STATUS_TIMEOUT_SECONDS + 2 * _INTERVAL_SECONDS
-"""A peer that runs and can reach this replica has introduced itself within this time."""
+DISCOVERY_SECONDS = STATUS_TIMEOUT_SECONDS + 2 * _INTERVAL_SECONDS
+"""A running peer that can reach this replica has sent its server list within this time."""
 
 
-async def send_introductions(service: Service) -> None:
+async def exchange_server_lists(service: Service) -> None:
     """Exchanges the server list with every other replica and every coordinator, periodically. Never returns."""
 
     def list_peers() -> set[str]:
         coordinators = {spec.name for spec in service.config.get_servers("coordinator")}
         return coordinators.union(service.transport.get_replicas()) - {service.name}
 
-    async def introduce_repeatedly(name: str) -> None:
+    async def exchange_repeatedly(name: str) -> None:
         while True:
             await _exchange_list(service, name)
             await asyncio.sleep(_INTERVAL_SECONDS)
 
-    await maintain_tasks(list_peers, introduce_repeatedly)
+    await maintain_tasks(list_peers, exchange_repeatedly)
 
 
 async def query_other_servers(service: Service) -> None:
-    """Learns the server lists of the aggregators and coordinators, whose hosts may be the only ones not restored."""
+    """Learns the server lists of the aggregators and coordinators, in case every replica has an old disk."""
     names = [spec.name for spec in service.config.servers.values() if spec.role in ("aggregator", "coordinator")]
     await gather_all(_exchange_list(service, name) for name in names)
 
