@@ -297,8 +297,8 @@ def check_drift_gain(evidence):
         allowed = [
             get_gain_factors(count)[event.worker] for count in counts if count >= max(parent_count, event.worker + 1)
         ]
-        if (event.worker, event.mark) in scaled_marks and abs(factor) < WEIGHT_TOLERANCE:
-            continue  # A worker keeps an update that is far larger than the others' out of its correction.
+        if (event.worker, event.mark) in scaled_marks and event.has_restored_correction:
+            continue  # After an update that is far larger than the others', a worker reverts its correction.
         if not any(math.isclose(factor, value, rel_tol=WEIGHT_TOLERANCE) for value in allowed):
             yield f"round {event.round}: worker {event.worker} scaled its gain by {factor:.3f}, not {expected:.3f}"
 

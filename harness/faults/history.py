@@ -66,6 +66,9 @@ class Answered(Event):
     correction_step: float | None = None
     """The drift correction's increment at the peak of the worker's mark, over the update there and the fraction of H
     steps taken. None unless the update was included and its round was still the head."""
+    has_restored_correction: bool = False
+    """Whether the whole drift correction is now zero, or equals one that the worker had stored before `finish_round`.
+    Recorded only for scaled updates."""
     attempt: str = ""
     """That of the worker's newest commit."""
 

@@ -1,4 +1,4 @@
-"""Recorded workers and readers. They use the public interfaces only."""
+"""Recorded workers and readers. They act through the public interfaces only."""
 
 import contextlib
 import json
@@ -21,7 +21,9 @@ from harness.faults.history import Answered, Crashed, Finished, MembershipRead, 
 from harness.faults.membership import parse_membership
 from pullpush import ArrayWorker, Client, load_worker_config
 from pullpush.errors import IntegrityError, RunFailedError, UnavailableError
+from pullpush.protocol.correction_copy import decode_correction
 from pullpush.transport.credentials import HOST_VARIABLE
+from pullpush.worker.environment import select_worker_state_directory
 
 LATE_PROBABILITY = 0.01
 DIVERGENCE_PROBABILITY = 0.005
@@ -96,13 +98,25 @@ def _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor, max_
             worker.tensors[marks.TENSOR_NAMES[-1]][-1, -1] = np.nan
         identity = {"worker": index, "round": current.number, "mark": mark}
         recorder.record(Sent(**identity, **start, steps=step_count, update_factor=update_factor))
+        stored_corrections = _read_stored_corrections(worker) if update_factor != 1 else []
         answer = _finish_round(worker, step_count, identity, max_worker_count)
+        answer.has_restored_correction = any(np.array_equal(worker.correction, other) for other in stored_corrections)
         recorder.record(answer)
         included_round = current.number if answer.is_included else None
     recorder.record(_create_observation(config, "worker", worker.verified_commit))
     final_hash = marks.hash_model(worker.tensors)
     recorder.record(Observed(source="model", round=worker.verified_commit.round, model_hash=final_hash))
     recorder.record(Finished(round=worker.verified_commit.round))
+
+
+def _read_stored_corrections(worker):
+    """Returns zeros, and the drift correction in each of the worker's intact files."""
+    corrections = [np.zeros_like(worker.correction)]
+    for path in select_worker_state_directory(worker.config).glob(f"corrections/worker-{worker.index}.[01]"):
+        correction = np.empty_like(worker.correction)
+        if decode_correction(np.fromfile(path, np.uint8), worker._slicing.manifest.run_id, correction):
+            corrections.append(correction)
+    return corrections
 
 
 def _finish_round(worker, step_count, identity, max_worker_count):

@@ -367,13 +367,23 @@ def test_previous_drift_factor_is_accepted_only_in_the_round_that_adds_workers(r
 
 
 @pytest.mark.parametrize(
-    ("update_factor", "correction_step", "is_accepted"),
-    [(-1000, 0.0, True), (-1000, -0.075, False), (1, 0.0, False), (-10, 0.0, False)],
+    ("update_factor", "correction_step", "has_restored_correction", "is_accepted"),
+    [
+        (-1000, 0.0, True, True),
+        (-1000, 0.005, True, True),
+        (-1000, 0.0, False, False),
+        (-1000, -0.075, False, False),
+        (1, 0.0, True, False),
+        (-10, 0.0, True, False),
+    ],
 )
-def test_only_a_scaled_update_may_be_left_out_of_the_correction(update_factor, correction_step, is_accepted):
+def test_only_a_scaled_update_may_be_left_out_of_the_correction(
+    update_factor, correction_step, has_restored_correction, is_accepted
+):
     history = History()
     history.sent[2, 1].update_factor = update_factor
     history.answered[2, 1].correction_step = correction_step
+    history.answered[2, 1].has_restored_correction = has_restored_correction
     assert ("check_drift_gain" not in history.find_violations()) == is_accepted
 
 
