@@ -8,6 +8,7 @@ import socket
 import threading
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from pullpush import ArrayWorker, Client, ConfigError
 from pullpush.client.membership import swap_membership
 from pullpush.config import Config, RunSettings, ServerSpec
 from pullpush.errors import RefusedError
+from pullpush.launcher.deploy import file_submission
 from pullpush.launcher.deploy.file_submission import record_cluster_file, submit_cluster_file
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.launcher.local.ports import PortReservations
@@ -81,7 +83,43 @@ def test_swap_from_an_outdated_version_or_with_an_invalid_quorum_changes_nothing
         )
     with pytest.raises(ConfigError, match="exceeds the 4 workers"):
         set_quorum(client, 5)
+    with pytest.raises(ConfigError, match="listed_hosts has 5 hosts"):  # HANG-1001
+        hosts = (*second.roster.listed_hosts, "added")
+        client.change_membership(lambda old: replace(old, roster=replace(old.roster, listed_hosts=hosts)))
     assert client.get_membership() == second
+
+
+def test_revocation_and_edit_by_hand_leave_the_connected_workers_their_quorum(cluster, client):
+    """HANG-1005"""
+    with contextlib.ExitStack() as stack:
+        for index in range(3):
+            stack.enter_context(ArrayWorker(TENSORS, cluster.config.path, index=index)).begin_round()
+        wait_until(lambda: sum(client.get_status().connected_workers.values()) == 3)
+        with pytest.raises(ConfigError, match="would pause the run"):
+            client.revoke(0)
+        edit_run(cluster.config.path, quorum=4)
+        wait_until(lambda: client.get_status().membership_problem or client.get_status().quorum == 4)
+        assert "would pause the run" in (client.get_status().membership_problem or "")
+        assert client.revoke(3) == {"worker-3": [3]}
+
+
+def test_repeated_init_accepts_a_move_that_is_in_force(cluster, client):
+    """OTHER-1001. No leader can commit the move, and the ready replicas need the moved one for their majority."""
+    cluster.stop()
+    with contextlib.closing(PortReservations()) as ports:
+        servers = [
+            replace(spec, port=ports.allocate_port()) if spec.name == "replica-0" else spec
+            for spec in cluster.config.document.servers
+        ]
+        config = save_variant(cluster, "cluster.toml", servers=tuple(servers))
+        submit_cluster_file(config)
+        for name in ("replica-0", "replica-1", "replica-2"):
+            cluster.processes[name].start()
+        with Client(config.path, timeout_seconds=180) as reader:
+            wait_until(lambda: all(status and status.is_ready for status in reader.get_replica_statuses().values()))
+        cluster.processes["replica-2"].kill()
+        with mock.patch.object(file_submission, "_LEADER_TIMEOUT_SECONDS", 0):
+            assert submit_cluster_file(config).membership is None
 
 
 @pytest.mark.parametrize("lost_name", ["replica-0", "replica-1"])

@@ -1,7 +1,8 @@
-"""A host with two of three replicas, as release 0.1.0 placed them on two hosts, confirms no round alone."""
+"""A host with two of three replicas, as release 0.1.0 placed them on two hosts, confirms no write alone."""
 
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 from pullpush import Client, UnavailableError, save_model
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.protocol.roster import Spare
+from pullpush.server.replica.membership_register import read_register_state
 from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import TENSORS, check_run_continues, commit_round, read_head, remove_disk
 from tests.cli.test_stale_servers import SPARE_HOST, read_status, save_variant
@@ -60,6 +63,30 @@ def test_round_waits_for_the_other_host_and_survives_the_loss_of_the_first(clust
         remove_disk(cluster, name)
     cluster.start()
     check_run_continues(cluster, head)
+
+
+def test_change_and_revocation_wait_for_the_other_host(cluster):
+    """LOSS-1002"""
+
+    def is_revoked_on(name):
+        accepted = read_register_state(cluster.config.get_data_directory(name)).accepted
+        return accepted.membership.roster.revoked_hosts == ("spare",)
+
+    with Client(cluster.config.path, timeout_seconds=180) as client, ThreadPoolExecutor() as pool:
+        first = client.change_membership(
+            lambda old: replace(old, roster=replace(old.roster, spares=(Spare(host="spare"),)))
+        )
+        cluster.processes["replica-1"].kill()
+        with Client(cluster.config.path, timeout_seconds=0) as other, pytest.raises(UnavailableError):
+            other.change_membership(lambda old: replace(old, pacing=replace(old.pacing, deadline_seconds=7.0)))
+        future = pool.submit(client.revoke, "spare")
+        wait_until(lambda: is_revoked_on("replica-0") and is_revoked_on("replica-2"))
+        with Client(cluster.config.path, timeout_seconds=180) as other:
+            served, was_confirmed = other.get_membership(), future.done()
+        cluster.processes["replica-1"].start()
+        future.result()
+        assert (served, was_confirmed) == (first, False)
+        assert is_revoked_on("replica-1")
 
 
 def test_resume_gives_up_nothing_while_no_round_could_reach_a_second_host(cluster):

@@ -122,9 +122,14 @@ def test_replacing_too_many_live_hosts_at_once_is_refused():
 def test_revocation_counts_only_the_spares_that_can_take_over():
     spares = [SpareSpec(host="sa", site="a"), SpareSpec(host="sb", site="b")]
     membership = create_membership(["a1", "b1"], spares=spares)
-    assert changes.find_revocation_problem(membership, {"a1"}, {"sa"}) is None
+
+    def find_problem(hosts, waiting_hosts):
+        revoked = changes.add_revocations(membership, hosts)
+        return changes.find_quorum_problem(membership, revoked, ALGORITHM, {0, 1}, waiting_hosts)
+
+    assert find_problem({"a1"}, {"sa"}) is None
     for hosts, waiting_hosts in (({"a1"}, {"sb"}), ({"a1", "sa"}, {"sa"})):
-        assert "fewer than the quorum of 2" in changes.find_revocation_problem(membership, hosts, waiting_hosts)
+        assert "fewer than the quorum of 2" in find_problem(hosts, waiting_hosts)
 
 
 def test_listed_host_gets_its_index_back_only_if_no_spare_waits():

@@ -19,11 +19,11 @@ from pullpush.launcher.deploy.bundles import write_bundles
 from pullpush.launcher.topology import plan_servers
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_changes import (
-    check_change,
     check_replica_moves,
     plan_file_change,
     plan_replica_change,
 )
+from pullpush.protocol.membership_validation import ClusterState, validate_change
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Commit, Record
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
@@ -77,7 +77,7 @@ def start_run(config):
 def apply_files(membership, *configs):
     """`configs` are all versions of one operator's file."""
     changed = plan_file_change(membership, list_versions(*configs), configs[0])
-    check_change(membership, changed, configs[0], membership.replicas)
+    validate_change(membership, changed, configs[0], ClusterState(voters=membership.replicas))
     return changed
 
 

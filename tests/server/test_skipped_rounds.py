@@ -11,8 +11,9 @@ from pullpush.config import RunSettings
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.membership_changes import check_absent_copies, check_round_copies, plan_replica_change
-from pullpush.protocol.replica_view import ReplicaSets
-from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds
+from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds, read_round_copies
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.service import Replica
 from pullpush.storage.model_state import Slicing
@@ -173,6 +174,24 @@ def test_move_that_endangers_an_earlier_round_is_refused(config, held, cause):
     with pytest.raises(RefusedError, match=cause) if cause else contextlib.nullcontext():
         check_round_copies(membership, changed, count_copies(*held))
         check_absent_copies(membership, changed, count_copies(*held))
+
+
+@pytest.mark.parametrize("is_catching_up", [False, True])
+def test_replica_that_stays_behind_is_no_copy_for_a_move_or_a_removal(config, is_catching_up):
+    """LOSS-1003. A replica that only has a commit in flight reaches the round that it is asked for."""
+
+    async def read_view(min_round):
+        rounds = (6, 6, 4) if min_round and is_catching_up else (6, 6, 1) if min_round else (4, 4, 1)
+        statuses = {name: ReplicaStatus(RECORDS[rounds[index]], True, None, 0) for index, name in enumerate(REPLICAS)}
+        return ReplicaView(config, statuses)
+
+    _, copies = asyncio.run(read_round_copies(read_view))
+    membership = start_run(config)
+    with contextlib.nullcontext() if is_catching_up else pytest.raises(RefusedError, match="leave rounds 2 to 4 on"):
+        check_round_copies(membership, apply_files(membership, config, move_sites(config, "b")), copies)
+    edited = edit_servers(config, lambda spec: None if spec.name == "replica-1" else spec)
+    planned, _ = plan_replica_change(apply_files(membership, config, edited), REPLICAS, REPLICAS, REPLICAS, copies)
+    assert ("replica-1" not in planned.replicas) == is_catching_up
 
 
 @pytest.mark.parametrize(

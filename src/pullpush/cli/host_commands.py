@@ -115,7 +115,11 @@ def init(
     ]
     if config.auditors:
         lines.append("  pullpush auditor cluster.toml -- python train.py    (auditor hosts)")
-    if submission.membership:
+    if submission.differences:
+        lines.append(
+            f"The run has this file's edits, but keeps changes from elsewhere: {'; '.join(submission.differences)}"
+        )
+    elif submission.membership:
         lines.append("The run has applied this file; only a host that is new or gains a process needs its bundle")
     elif submission.is_edit:
         lines.append(
@@ -129,7 +133,9 @@ def init(
         lines.append(f"{host} has both roles; run its servers from {directory}, as another user than its workers")
     print_result(
         as_json,
-        document | {"server_bundles": server_directories, "is_applied": submission.membership is not None},
+        document
+        | {"server_bundles": server_directories, "is_applied": submission.membership is not None}
+        | ({"differences": submission.differences} if submission.differences else {}),
         "\n".join(lines),
     )
 

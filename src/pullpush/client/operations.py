@@ -12,6 +12,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.records import Resumption
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
+from pullpush.protocol.write_quorum import WriteQuorum
 from pullpush.revocation_files import read_revocations
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.transport.client import Transport
@@ -51,12 +52,11 @@ async def call_leader(
 
 def resume_replicas(reader: RunReader, round_number: int) -> None:
     """Implements `Client.resume` as a two-phase commit. Only the second phase discards rounds."""
-    reader.run_read(lambda _: _restore_revocations(reader), refresh=False)
     resumption, view = reader.run_read(lambda _: _hold_heads(reader, round_number), refresh=False)
 
     async def store_decision() -> None:
         replies, errors = await _call_replicas(reader.get_transport(), view.valid, routes.RESUME, resumption)
-        if not view.replica_sets.has_majority(replies):
+        if not _get_write_quorum(reader.get_transport(), view).has_majority(replies):
             outcome = f"is stored on {', '.join(sorted(replies))}" if replies else "may be stored"
             raise UnavailableError(
                 f"the decision to discard the rounds after round {round_number} {outcome}, and cannot be undone, "
@@ -66,11 +66,13 @@ def resume_replicas(reader: RunReader, round_number: int) -> None:
     reader.run_read(lambda _: store_decision(), refresh=False)
 
 
-async def _restore_revocations(reader: RunReader) -> None:
+def _get_write_quorum(transport: Transport, view: ReplicaView) -> WriteQuorum:
+    return WriteQuorum.from_servers(view.replica_sets, transport.config, transport.known_servers.server_list)
+
+
+async def _restore_revocations(transport: Transport, view: ReplicaView) -> None:
     """Sends this machine's recorded revocations to the replicas, since otherwise only a lost replica may hold them."""
-    transport = reader.get_transport()
     revoked = frozenset(read_revocations(transport.config) | transport.config.revoked_hosts)
-    view = await reader.replicas.read_view()
     names = [name for name, status in view.statuses.items() if status.is_loaded and not revoked <= status.revoked]
     _, errors = await _call_replicas(transport, names, routes.RESTORE_REVOKED, revoked)
     if errors:
@@ -106,10 +108,7 @@ async def _hold_heads(reader: RunReader, round_number: int) -> tuple[Resumption,
         raise UnavailableError(
             f"a majority of the replicas must answer, if necessary with empty disks: {view.describe_unready()}"
         )
-    hosts = {spec.name: spec.host for spec in transport.get_replicas().values()}
-    answering_hosts = {hosts.get(name) for name in names}
-    remote_names = sorted(name for name in hosts if hosts[name] not in answering_hosts)
-    if len(answering_hosts) == 1 and remote_names:
+    if remote_names := _get_write_quorum(transport, view).list_required_peers(names):
         raise UnavailableError(
             f"no round can commit on one of several replica hosts alone; start {' or '.join(remote_names)}, if needed "
             "with an empty disk"
@@ -117,6 +116,7 @@ async def _hold_heads(reader: RunReader, round_number: int) -> tuple[Resumption,
     newest_round = view.resumable_round
     if newest_round != round_number:
         raise ConfigError(f"the replicas that answer end at round {newest_round}, not at round {round_number}")
+    await _restore_revocations(transport, view)
     head = view.newest_head
     known = frozenset({view.resumption.generation}).union(
         view.resumption.superseded or (), *(status.held_generations for status in view.statuses.values())

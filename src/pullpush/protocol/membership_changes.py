@@ -1,11 +1,11 @@
 """Which changes of the membership are valid, and what follows from an edit of the cluster file. No I/O."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import asdict, replace
 
 from pullpush.config import Config, ServerSpec
-from pullpush.errors import ConfigError, RefusedError
+from pullpush.errors import RefusedError
 from pullpush.file_versions import FileVersion, get_checksum, remove_listen_address
 from pullpush.protocol.membership import Membership, Pacing
 from pullpush.protocol.replica_view import ReplicaSets
@@ -32,7 +32,8 @@ def plan_file_change(committed: Membership, versions: Sequence[FileVersion], con
     file_ids = (*committed.file_ids, *new_ids)
     applied_checksum = get_checksum(committed.file_ids[-1]) if committed.file_ids else None
     if get_checksum(versions[-1].id) == applied_checksum:
-        return replace(committed, file_ids=file_ids)
+        # The file may revert a move that took effect without a leader, and so without its version.
+        return add_moves(replace(committed, file_ids=file_ids), versions[-1].document.servers)
     base = next((version for version in reversed(versions) if version.id in committed.file_ids), None)
     if applied_checksum and (base is None or get_checksum(base.id) != applied_checksum):
         raise RefusedError("outdated-file", OUTDATED_FILE_PROBLEM)
@@ -60,6 +61,31 @@ def plan_file_change(committed: Membership, versions: Sequence[FileVersion], con
         file_ids=file_ids,
     )
     return _set_servers(changed, _merge_servers(committed, base_names, edited))
+
+
+def add_moves(membership: Membership, moves: Iterable[ServerSpec]) -> Membership:
+    """Returns `membership` with each entry of `moves` that has a higher `revision` than its server's entry."""
+    server_list = ServerList.from_membership(membership).add_moves(map(remove_listen_address, moves))
+    return replace(membership, servers=tuple(map(server_list.resolve_entry, membership.servers)))
+
+
+def list_differences(membership: Membership, config: Config) -> list[str]:
+    """Returns each value of the cluster file that `membership` lacks, as a text with the run's value."""
+
+    def list_values(other: Membership) -> dict[str, object]:
+        roster = get_roster(other)
+        return {
+            **{f"the address of {spec.name}": f"{spec.host}:{spec.port}" for spec in other.servers},
+            **{f"run.{key}": value for key, value in asdict(other.pacing or Pacing()).items()},
+            "run.quorum": "the default" if other.has_default_quorum else other.quorum,
+            "run.takeover_seconds": roster.takeover_seconds,
+            "the number of workers": other.worker_count,
+            "the list of spares": [spare.host for spare in roster.spares],
+            "the list of auditors": [spec.name for spec in roster.auditors],
+        }
+
+    actual, expected = list_values(membership), list_values(Membership.from_config(config))
+    return [f"{key} is {actual.get(key)}" for key in actual | expected if actual.get(key) != expected.get(key)]
 
 
 def _list_unrevoked_additions(committed: Membership, base: FileVersion | None, edited: Config) -> list[int]:
@@ -99,11 +125,12 @@ def _set_servers(membership: Membership, servers: Sequence[ServerSpec]) -> Membe
 def plan_operator_swap(committed: Membership, proposed: Membership) -> Membership:
     """Returns `proposed` with the fields that only the leader sets taken from `committed`."""
     names = "replicas", "servers", "leaving_replicas", "authority", "generation", "version", "file_ids"
-    return _set_servers(replace(proposed, **{name: getattr(committed, name) for name in names}), proposed.servers)
+    fields = {name: getattr(committed, name) for name in (*names, "file_version")}
+    return _set_servers(replace(proposed, **fields), proposed.servers)
 
 
-def check_change(committed: Membership, changed: Membership, config: Config, voters: Collection[str]) -> None:
-    """Raises RefusedError unless `changed` may follow `committed`. `voters` are the replicas of the newest record."""
+def check_change(committed: Membership, changed: Membership, voters: Collection[str]) -> None:
+    """Raises RefusedError if `changed` removes an index, or has servers that cannot follow those of `committed`."""
     if changed.worker_count < committed.worker_count:
         raise RefusedError(
             "workers",
@@ -120,10 +147,6 @@ def check_change(committed: Membership, changed: Membership, config: Config, vot
             f"the rounds are on {', '.join(sorted(voters))}, and the change keeps no majority of them; remove fewer "
             "at a time, and let a round commit in between",
         )
-    try:
-        changed.apply_to(Config(replace(config.document, servers=changed.servers), config.path))
-    except ConfigError as error:
-        raise RefusedError("malformed", str(error).removeprefix(f"{config.path}: ")) from None
 
 
 def _find_server_problem(committed: Membership, changed: Membership) -> str | None:
@@ -172,7 +195,7 @@ def check_round_copies(committed: Membership, changed: Membership, copies: Round
         raise RefusedError(
             "majority",
             f"moving {', '.join(sorted(names))} would leave {describe_rounds(rounds)} on a minority of the replicas; "
-            "wait until `pullpush status` shows no replica that is still copying rounds",
+            "wait until `pullpush status` shows no replica that is behind or still copying rounds",
         )
 
 

@@ -170,13 +170,27 @@ def compute_min_quorum(worker_count: int, algorithm: AlgorithmSettings) -> int:
 
 
 def find_quorum_problem(
-    committed: Membership, changed: Membership, algorithm: AlgorithmSettings, live_indices: Set[int]
+    committed: Membership,
+    changed: Membership,
+    algorithm: AlgorithmSettings,
+    live_indices: Set[int],
+    waiting_hosts: Set[str] = frozenset(),
 ) -> str | None:
-    """Returns why the operator may not make a change. `live_indices` are the workers that take part now."""
+    """Returns why the operator may not make a change.
+
+    `live_indices` are the workers that take part now. Revoked indices that `waiting_hosts` take over count as live.
+    """
     before, after = get_roster(committed), get_roster(changed)
-    usable, usable_before = _list_usable_indices(changed), _list_usable_indices(committed)
+    usable_before, live_before = _predict_indices(committed, committed, live_indices, waiting_hosts)
+    usable, live = _predict_indices(committed, changed, live_indices, waiting_hosts)
     quorum = changed.quorum
     remedy = "first add workers or lower run.quorum"
+    revoked_indices = after.find_revoked_indices(changed.revoked_workers) & _list_usable_indices(committed)
+    if revoked_indices and len(usable) < quorum:
+        return (
+            f"{len(usable)} workers would remain, fewer than the quorum of {quorum}, and revoking cannot be undone; "
+            "first lower run.quorum, add workers or start a spare"
+        )
     if len(usable) - quorum < min(len(usable_before) - committed.quorum, 0):
         return f"{len(usable)} workers would remain, fewer than the quorum of {quorum}; {remedy}"
     # A default quorum grows with the pending indices, but an explicit one must already suffice for them.
@@ -190,14 +204,26 @@ def find_quorum_problem(
             f"a quorum of {quorum} is below the {min_quorum} contributions that rule {algorithm.rule} needs if "
             f"{min_quorum // 2} of {counts[1]} workers are Byzantine; raise run.quorum, or drain absent workers"
         )
-    live_before = live_indices & usable_before
-    live = {index for index in live_before & usable if after.hosts[index] == before.hosts[index]}
     if len(live_before) >= committed.quorum and len(live) < quorum:
         return (
             f"{len(live)} live workers would remain for a quorum of {quorum}, which would pause the run; change fewer "
             f"hosts at a time, drain the absent ones too, or {remedy}"
         )
     return None
+
+
+def _predict_indices(
+    committed: Membership, changed: Membership, live_indices: Set[int], waiting_hosts: Set[str]
+) -> tuple[set[int], set[int]]:
+    """Returns the usable and the live indices of `changed`, once `waiting_hosts` have taken over the revoked ones."""
+    before, after = get_roster(committed), get_roster(changed)
+    planned = plan_takeovers(changed, after.find_revoked_indices(changed.revoked_workers), waiting_hosts)
+    usable = _list_usable_indices(planned)
+    kept = {
+        index for index in live_indices & _list_usable_indices(committed) if after.hosts[index] == before.hosts[index]
+    }
+    taken_over = {entry.worker for entry in get_roster(planned).handovers[len(after.handovers) :]}
+    return usable, usable & (kept | taken_over)
 
 
 def plan_takeovers(membership: Membership, vacant_indices: Iterable[int], waiting_hosts: Set[str]) -> Membership:
@@ -208,7 +234,7 @@ def plan_takeovers(membership: Membership, vacant_indices: Iterable[int], waitin
     convicted.
     """
     roster = get_roster(membership)
-    sites = _list_sites(membership)
+    sites = list_sites(membership)
     vacant = set(vacant_indices).difference(roster.drained_indices)
     available_hosts = set(waiting_hosts).difference(roster.revoked_hosts, roster.group_by_host(vacant))
     convictions = Counter(entry.worker for entry in roster.dismissals if entry.is_conviction and not entry.is_pardoned)
@@ -233,23 +259,9 @@ def add_revocations(membership: Membership, revocations: Collection[Revocation])
     return replace(membership, roster=roster, revoked_workers=tuple(sorted(indices)))
 
 
-def find_revocation_problem(membership: Membership, hosts: Set[str], waiting_hosts: Set[str]) -> str | None:
-    """Returns why `hosts` cannot be revoked: too few workers would remain, even after the waiting spares' takeovers."""
-    revoked = add_revocations(membership, hosts)
-    if _list_usable_indices(revoked) == _list_usable_indices(membership):
-        return None
-    if (count := count_usable_indices(revoked, waiting_hosts)) < membership.quorum:
-        return (
-            f"{count} workers would remain, fewer than the quorum of {membership.quorum}, and revoking cannot be "
-            "undone; first lower run.quorum, add workers or start a spare"
-        )
-    return None
-
-
 def count_usable_indices(membership: Membership, waiting_hosts: Set[str]) -> int:
     """Returns how many indices can contribute once `waiting_hosts` have taken over those of the revoked hosts."""
-    vacant_indices = get_roster(membership).find_revoked_indices(membership.revoked_workers)
-    return len(_list_usable_indices(plan_takeovers(membership, vacant_indices, waiting_hosts)))
+    return len(_predict_indices(membership, membership, set(), waiting_hosts)[0])
 
 
 def _list_usable_indices(membership: Membership) -> set[int]:
@@ -258,10 +270,11 @@ def _list_usable_indices(membership: Membership) -> set[int]:
     return set(range(len(roster.hosts))).difference(roster.drained_indices, revoked_indices)
 
 
-def _list_sites(membership: Membership) -> list[str]:
+def list_sites(membership: Membership) -> list[str]:
+    """Returns the site of each worker index."""
     return [site for site, count in membership.site_runs for _ in range(count)]
 
 
 def _compute_quorum(membership: Membership, indices: Iterable[int], algorithm: AlgorithmSettings) -> int:
-    sites = _list_sites(membership)
+    sites = list_sites(membership)
     return compute_default_quorum((sites[index] for index in indices), algorithm)

@@ -1,8 +1,9 @@
 """Which replicas hold each round. A ready replica may lack earlier ones; see journal/snapshot-catch-up.md."""
 
 import itertools
-from collections.abc import Collection, Iterable, Mapping, Set
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
+from functools import cached_property
 
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 
@@ -35,22 +36,35 @@ class HeldRounds:
 
 
 class RoundCopies:
-    """Counts the copies of the rounds that some replica has skipped. The heads account for all other rounds.
+    """Counts the copies of the rounds that some replica has skipped, or has not reached although they are committed.
 
-    A replica that is not in `held` may hold any round, but never counts as a copy. Neither do `diverged_names`.
+    `settled_round` is a round that every healthy replica had time to store before `held` was read. Later rounds may be
+    in flight, and are not counted. A replica that is not in `held` may hold any round, but never counts as a copy.
+    Neither do `diverged_names`.
     """
 
     def __init__(
-        self, held: Mapping[str, HeldRounds], replica_sets: ReplicaSets, diverged_names: Collection[str] = ()
+        self,
+        held: Mapping[str, HeldRounds],
+        replica_sets: ReplicaSets,
+        diverged_names: Collection[str] = (),
+        settled_round: int = -1,
     ) -> None:
         self.held = held
         self._replica_sets = replica_sets
         self._diverged_names = diverged_names
-        skipped = set[int]().union(*(rounds.missing for name, rounds in held.items() if name not in diverged_names))
-        self._holders = {number: {name for name in held if number in held[name]} for number in skipped}
+        self._settled_round = settled_round
+
+    @cached_property
+    def _holders(self) -> dict[int, set[str]]:
+        valid = [rounds for name, rounds in self.held.items() if name not in self._diverged_names]
+        heads = [rounds.last_round for rounds in valid] or [-1]
+        unreached = range(min(heads) + 1, min(max(heads), self._settled_round) + 1)
+        numbers = set(unreached).union(*(rounds.missing for rounds in valid))
+        return {number: {name for name, rounds in self.held.items() if number in rounds} for number in numbers}
 
     @classmethod
-    def from_view(cls, view: ReplicaView) -> "RoundCopies":
+    def from_view(cls, view: ReplicaView, settled_round: int = -1) -> "RoundCopies":
         """Returns the copies on the replicas that have answered with their disks read."""
         held = {
             name: HeldRounds(
@@ -60,7 +74,7 @@ class RoundCopies:
             for name, status in view.statuses.items()
             if name in view.listed_names.difference(view.list_absent())
         }
-        return cls(held, view.replica_sets, held.keys() - view.valid.keys())
+        return cls(held, view.replica_sets, held.keys() - view.valid.keys(), settled_round)
 
     def find_minority_rounds(
         self, replica_sets: ReplicaSets | None = None, excluded_names: Collection[str] = ()
@@ -99,3 +113,17 @@ class RoundCopies:
                 "the copies are complete"
             )
         return None
+
+
+async def read_round_copies(
+    read_view: Callable[[int | None], Awaitable[ReplicaView]],
+) -> tuple[ReplicaView, RoundCopies]:
+    """Returns a view, and the copies of every round that a replica had at the call.
+
+    `read_view(min_round)` gives a replica time to store `min_round`, which tells a lag from a commit in flight.
+    """
+    view = await read_view(None)
+    settled_round = view.newest_head.round if view.newest_head else -1
+    if any(status.head_round < settled_round for status in view.valid.values()):
+        view = await read_view(settled_round)
+    return view, RoundCopies.from_view(view, settled_round)

@@ -7,7 +7,7 @@ shows the cause if the leader then refuses them. A file that lacks an edit from 
 import asyncio
 import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -31,17 +31,17 @@ from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_changes import (
     OUTDATED_FILE_PROBLEM,
+    add_moves,
     check_absent_copies,
-    check_change,
-    check_replica_moves,
-    check_round_copies,
+    list_differences,
     plan_file_change,
 )
+from pullpush.protocol.membership_validation import ClusterState, validate_change
 from pullpush.protocol.records import Record
-from pullpush.protocol.replica_view import ReplicaView, find_newest_record
-from pullpush.protocol.roster_changes import find_quorum_problem
-from pullpush.protocol.round_copies import RoundCopies
+from pullpush.protocol.replica_view import find_newest_record
+from pullpush.protocol.round_copies import RoundCopies, read_round_copies
 from pullpush.protocol.server_list import ServerList
+from pullpush.protocol.write_quorum import WriteQuorum
 from pullpush.storage.data_origin import RUN_ID_FILE_NAME
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.store import Store
@@ -64,6 +64,8 @@ class Submission(NamedTuple):
     """Whether the file differs from its previous version."""
     has_moved_majority: bool = False
     """Whether the edit gives most replicas another host."""
+    differences: tuple[str, ...] = ()
+    """The values of `membership` that differ from the file's, because something else has changed them."""
 
 
 def submit_cluster_file(config: Config, *, allow_missing_rounds: bool = False) -> Submission:
@@ -97,15 +99,19 @@ async def _submit_versions(config: Config, earlier: list[FileVersion], allow_mis
     known = transport.known_servers
     try:
         source = ReplicaSource(transport)
-        view = await source.read_view()
+        view, copies = await read_round_copies(source.read_view)
         if view.newest_head:
             await _check_fixed_settings(config, source)
         versions = append_version(earlier, config.document, known.config.servers if known.server_list.servers else {})
         head = view.newest_head or _find_stored_head(config)
-        _check_versions(config, versions, head, view.find_membership(head), view, allow_missing_rounds)
-        membership = (
-            await _call_leader(config, transport, versions) if view.has_majority() and view.newest_head else None
-        )
+        # The moves of earlier calls are in force, even if no leader has committed them.
+        current = view.find_membership(head)
+        current = current and add_moves(current, (*view.server_list.moves, *known.server_list.moves))
+        ready_names = view.ready if view.has_majority() else ()
+        change = _check_versions(config, versions, head, current, ready_names, copies, allow_missing_rounds)
+        quorum = WriteQuorum.from_servers(view.replica_sets, known.config, known.server_list, *change)
+        can_commit = view.newest_head and quorum.has_majority(view.ready)
+        membership = await _call_leader(config, transport, versions) if can_commit else None
         _store_versions(config, versions)
         known.reload_files(config)
         if membership:
@@ -114,7 +120,9 @@ async def _submit_versions(config: Config, earlier: list[FileVersion], allow_mis
             await _announce_moves(transport)
     finally:
         await transport.close()
-    return _describe_submission(earlier, versions, membership)
+    return _describe_submission(earlier, versions, membership)._replace(
+        differences=tuple(list_differences(membership, config)) if membership else ()
+    )
 
 
 async def _check_fixed_settings(config: Config, source: ReplicaSource) -> None:
@@ -160,27 +168,27 @@ def _check_versions(
     versions: Sequence[FileVersion],
     head: Record | None,
     membership: Membership | None,
-    view: ReplicaView | None = None,
+    ready_names: Collection[str] = (),
+    copies: RoundCopies | None = None,
     allow_missing_rounds: bool = False,
-) -> None:
-    """Raises ConfigError for an edit that a leader would refuse, judging by the newest known membership."""
+) -> tuple[Membership, ...]:
+    """Raises ConfigError for an edit that a leader would refuse, judging by the newest known membership.
+
+    Returns the memberships before and after the edit, or () if the run's membership is unknown.
+    """
     if not (head and membership and membership.servers and membership.authority == read_authority(config)):
-        return
+        return ()
     try:
         changed = plan_file_change(membership, versions, config)
-        voters = (head.membership or membership).replicas
-        check_change(membership, changed, config, voters)
-        if view:
-            check_replica_moves(membership, changed, voters, view.ready if view.has_majority() else ())
-            check_round_copies(membership, changed, RoundCopies.from_view(view))
-            if not allow_missing_rounds:
-                check_absent_copies(membership, changed, RoundCopies.from_view(view))
+        state = ClusterState(voters=(head.membership or membership).replicas, ready_names=ready_names, copies=copies)
+        validate_change(membership, changed, config, state)
+        if copies and not allow_missing_rounds:
+            check_absent_copies(membership, changed, copies)
     except RefusedError as error:
         raise ConfigError(f"{config.path}: {error.detail}") from None
     if get_checksum(changed.file_ids[-1]) != get_checksum(versions[-1].id):
         raise ConfigError(f"{config.path}: {OUTDATED_FILE_PROBLEM}")
-    if problem := find_quorum_problem(membership, changed, config.algorithm, set()):
-        raise ConfigError(f"{config.path}: {problem}")
+    return membership, changed
 
 
 def _find_stored_head(config: Config) -> Record | None:

@@ -10,9 +10,9 @@ from pullpush.server.coordinator.term import Term
 
 
 async def store_failure(term: Term, failure: RunFailure) -> None:
-    """Returns once the commit log and a majority of the replicas hold `failure`. Raises DeposedError."""
+    """Returns once the commit log and a write quorum of the replicas hold `failure`. Raises DeposedError."""
     await term.log.write_failure(term.epoch, failure)
-    await term.replicas.store_on_majority(term.get_replica_sets(term.membership), routes.SET_FAILURE, failure)
+    await term.replicas.store_on_majority(term.get_write_quorum(), routes.SET_FAILURE, failure)
 
 
 async def recover_failure(term: Term, view: ReplicaView) -> RunFailure | None:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -21,19 +21,13 @@ from pullpush.file_versions import (
 )
 from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.membership_changes import (
-    check_change,
-    check_leader_is_kept,
-    check_replica_moves,
-    check_round_copies,
-    plan_file_change,
-    plan_operator_swap,
-)
+from pullpush.protocol.membership_changes import plan_file_change, plan_operator_swap
+from pullpush.protocol.membership_validation import ClusterState, validate_change
 from pullpush.protocol.messages import MembershipChange
-from pullpush.protocol.roster_changes import find_quorum_problem
-from pullpush.protocol.round_copies import RoundCopies
+from pullpush.protocol.round_copies import read_round_copies
 from pullpush.server.coordinator.leader import Leader
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
+from pullpush.server.coordinator.roster_keeper import RosterKeeper
 from pullpush.server.coordinator.term import Term
 from pullpush.transport.known_servers import is_operator_directory
 from pullpush.transport.service import Call, Service
@@ -48,12 +42,18 @@ class MembershipRequests:
     """Serves the membership routes.
 
     `get_leader` raises UnavailableError on a standby, and `confirm_leadership` on a leader that was deposed.
+    `subscribed` is a live view of the workers that are connected to this coordinator.
     """
 
     def __init__(
-        self, service: Service, get_leader: Callable[[], Leader], confirm_leadership: Callable[[], Awaitable[None]]
+        self,
+        service: Service,
+        subscribed: Set[int],
+        get_leader: Callable[[], Leader],
+        confirm_leadership: Callable[[], Awaitable[None]],
     ) -> None:
         self._service = service
+        self._subscribed = subscribed
         self._known_servers = service.transport.known_servers
         self._get_leader = get_leader
         self._confirm_leadership = confirm_leadership
@@ -78,7 +78,7 @@ class MembershipRequests:
         """Commits this host's pending edit before `term` opens a round, since the old `finish_by` may have passed."""
         await term.change_membership(self._known_servers.apply_moves)
         with contextlib.suppress(OSError, ConfigError, RefusedError):
-            await self._submit_own_file(lambda versions: self._apply_versions(term, versions))
+            await self._submit_own_file(lambda versions: self._apply_versions(term, None, versions))
 
     async def _submit_own_file(self, submit: Callable[[Sequence[FileVersion]], Awaitable[object]]) -> None:
         known = self._known_servers
@@ -117,19 +117,12 @@ class MembershipRequests:
                 return
         raise UnavailableError("no coordinator leads the run")
 
-    async def _apply_versions(self, term: Term, versions: Sequence[FileVersion]) -> Membership:
-        """Commits an edit that a coordinator submits: its moves apply already, or `init` could not reach the leader."""
-
-        def plan_change(membership: Membership) -> Membership:
-            membership = self._known_servers.apply_moves(membership)
-            changed = plan_file_change(membership, versions, term.config)
-            check_change(membership, changed, term.config, term.voters)
-            if problem := find_quorum_problem(membership, changed, term.config.algorithm, set()):
-                raise RefusedError("quorum", problem)
-            return changed
-
+    async def _apply_versions(
+        self, term: Term, keeper: RosterKeeper | None, versions: Sequence[FileVersion]
+    ) -> Membership:
+        """Commits an edit that a coordinator submits: of a loopback run, or one for which `init` found no leader."""
         try:
-            return await term.change_membership(plan_change)
+            return await self._commit_change(term, keeper, lambda old: plan_file_change(old, versions, term.config))
         except RefusedError as error:
             self._report_problem(f"the edited cluster file was not applied: {error.detail}")
             raise
@@ -149,36 +142,48 @@ class MembershipRequests:
                 raise RefusedError(
                     "outdated", f"the membership has version {membership.version}, expected {change.expected_version}"
                 )
-            return plan_operator_swap(membership, change.membership)
+            return self._known_servers.apply_moves(plan_operator_swap(membership, change.membership))
 
         return await self._commit_operator_change(plan_change)
 
     async def _handle_file(self, call: Call, versions: list[FileVersion]) -> Membership:
-        term = self._get_leader().term
+        leader = self._get_leader()
         if call.peer.role == "coordinator":
-            return await self._apply_versions(term, versions)
-        return await self._commit_operator_change(
-            lambda membership: plan_file_change(membership, versions, term.config)
-        )
+            return await self._apply_versions(leader.term, leader.roster_keeper, versions)
+        return await self._commit_operator_change(lambda old: plan_file_change(old, versions, leader.term.config))
 
     async def _commit_operator_change(self, plan_change: Callable[[Membership], Membership]) -> Membership:
-        """Checks and commits `plan_change`.
-
-        Confirms leadership first, since a refusal or a no-op has no fenced write.
-        """
+        """Confirms leadership first, since a refusal or a no-op has no fenced write."""
         leader = self._get_leader()
-        term = leader.term
-        _, view = await asyncio.gather(self._confirm_leadership(), term.source.read_view())
+        await self._confirm_leadership()
+        return await self._commit_change(leader.term, leader.roster_keeper, plan_change)
 
-        def plan_checked_change(membership: Membership) -> Membership:
+    async def _commit_change(
+        self, term: Term, keeper: RosterKeeper | None, plan_change: Callable[[Membership], Membership]
+    ) -> Membership:
+        """Validates and commits `plan_change`. `keeper` is None before `term` has opened its first round."""
+        view, copies = await read_round_copies(term.source.read_view)
+
+        def plan_valid_change(membership: Membership) -> Membership:
+            membership = self._known_servers.apply_moves(membership)
             changed = plan_change(membership)
-            check_change(membership, changed, term.config, term.voters)
-            check_replica_moves(membership, changed, term.voters, view.ready)
-            check_round_copies(membership, changed, RoundCopies.from_view(view))
-            check_leader_is_kept(membership, changed)
-            live_indices = leader.roster_keeper.list_live_indices()
-            if problem := find_quorum_problem(membership, changed, term.config.algorithm, live_indices):
-                raise RefusedError("quorum", problem)
+            state = ClusterState(
+                voters=term.voters,
+                has_leader=True,
+                ready_names=view.ready,
+                copies=copies,
+                live_indices=keeper.list_live_indices() if keeper else self._subscribed,
+                waiting_hosts=keeper.list_waiting_hosts() if keeper else frozenset(),
+            )
+            validate_change(membership, changed, term.config, state)
+            if (
+                keeper
+                and changed != membership
+                and (names := term.get_write_quorum(changed).list_required_peers(view.ready))
+            ):
+                raise UnavailableError(
+                    f"the change would be stored on one host alone; start {' or '.join(names)}, or an empty replacement"
+                )
             return changed
 
-        return await term.change_membership(plan_checked_change)
+        return await term.change_membership(plan_valid_change)

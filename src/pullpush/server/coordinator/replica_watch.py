@@ -29,6 +29,8 @@ class ReplicaWatch:
         self._add_revoked = add_revoked
         self.membership_problem: str | None = None
         self.view = view
+        self._settled_round = term.run.head.round
+        """The head's round at POLL_SECONDS before `view` was read."""
 
     async def run(self) -> None:
         """Runs until the replicas no longer support this term, and then raises DeposedError or UnavailableError."""
@@ -37,8 +39,10 @@ class ReplicaWatch:
     async def _check_replicas(self) -> None:
         term = self._term
         while True:
+            settled_round = term.run.head.round
             await asyncio.sleep(POLL_SECONDS)
             view = self.view = await term.source.read_view()
+            self._settled_round = settled_round
             if view.promised > term.replicas.ballot:
                 raise DeposedError(f"a replica has a promise to the leader of epoch {view.promised.epoch}")
             if view.has_majority(lambda status: not term.knows_head(status)):
@@ -64,7 +68,7 @@ class ReplicaWatch:
         if term.run.head.commit.is_final:  # Changing the replicas needs another record.
             return membership
         record_names = ReplicaSets.from_record(term.run.head, term.config).names.union(term.voters)
-        copies = RoundCopies.from_view(self.view)
+        copies = RoundCopies.from_view(self.view, self._settled_round)
         membership, problem = plan_replica_change(membership, term.voters, record_names, self.view.ready, copies)
         if problem and problem != self.membership_problem:
             _logger.warning("%s", problem)

@@ -7,9 +7,9 @@ from collections.abc import Collection, Set
 
 from pullpush.algorithm.audit.verdicts import find_pause_reason
 from pullpush.concurrency import start_task
-from pullpush.errors import RefusedError
 from pullpush.protocol import roster_changes, routes
 from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership_validation import ClusterState, validate_change
 from pullpush.protocol.messages import Assignment, HostStates
 from pullpush.protocol.roster import Revocation, Roster, select_hosts
 from pullpush.server.coordinator.collector import Collector
@@ -59,6 +59,10 @@ class RosterKeeper:
         is_new = time.monotonic() < self._started_at + _RECONNECT_SECONDS
         return {*self._collector.fleet.connected, *(self._term.run.head.contributors if is_new else ())}
 
+    def list_waiting_hosts(self) -> set[str]:
+        """Returns the hosts whose launchers report, and could take over an index."""
+        return self._presence.list_reporting_hosts(time.monotonic())
+
     def add_report(self, hosts: Collection[str], starting_mask: int) -> Assignment | None:
         """Records a report from the launcher of `hosts`.
 
@@ -106,20 +110,20 @@ class RosterKeeper:
         )
 
     async def revoke_hosts(self, hosts: Set[str]) -> None:
-        """Returns once the log and a majority of the replicas hold the revocations. A sealed attempt is unchanged."""
+        """Returns once the log and a write quorum hold the revocations. A sealed attempt is unchanged."""
         term = self._term
         roster_changes.resolve_hosts(self._roster, hosts)
         membership = roster_changes.add_revocations(term.membership, term.run.revocations | self._requested_hosts)
-        waiting_hosts = self._presence.list_reporting_hosts(time.monotonic())
-        if problem := roster_changes.find_revocation_problem(membership, hosts, waiting_hosts):
-            raise RefusedError("quorum", problem)
+        state = ClusterState(
+            voters=term.voters, live_indices=self.list_live_indices(), waiting_hosts=self.list_waiting_hosts()
+        )
+        validate_change(membership, roster_changes.add_revocations(membership, hosts), term.config, state)
         self._requested_hosts.update(hosts)
         if new_hosts := hosts - term.run.revocations:
             await asyncio.shield(start_task(self._store_revocations(new_hosts)))  # The caller may disconnect.
         # A separate group, so that these calls do not queue behind the round's.
         replicas = ReplicaGroup(term.service.transport)
-        replica_sets = term.get_replica_sets(term.membership)
-        await replicas.store_on_majority(replica_sets, routes.ADD_REVOKED, term.run.revocations)
+        await replicas.store_on_majority(term.get_write_quorum(), routes.ADD_REVOKED, term.run.revocations)
         await self._update_membership()
 
     def add_revocations(self, revocations: Set[Revocation]) -> None:

@@ -74,7 +74,9 @@ class Coordinator(Service):
         self._failure: str | None = None
         self._subscriptions = Subscriptions(lambda: self._leader, self.transport.known_servers)
         self._eligibility = Eligibility(self, self._log, self._subscriptions.connected, lambda: self._replica_view)
-        self._membership_requests = MembershipRequests(self, self._get_leader, self._confirm_leadership)
+        self._membership_requests = MembershipRequests(
+            self, self._subscriptions.connected, self._get_leader, self._confirm_leadership
+        )
         self._roster_requests = RosterRequests(self, self._get_leader, self._confirm_leadership)
         self.add_route(routes.SUBSCRIBE, self._handle_subscribe)
         self.add_message_route(routes.JOIN, self._handle_join)

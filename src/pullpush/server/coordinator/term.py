@@ -14,6 +14,7 @@ from pullpush.protocol.membership import AcceptedMembership, Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.server_list import ServerList
+from pullpush.protocol.write_quorum import WriteQuorum
 from pullpush.server.commit_log.interface import CommitLog, DeposedError
 from pullpush.server.coordinator.recovery import RunState
 from pullpush.server.coordinator.replica_group import ReplicaGroup
@@ -55,7 +56,18 @@ class Term:
 
     async def start(self, membership: Membership) -> None:
         """Commits the recovered `membership`, which supersedes any that a predecessor left on a minority."""
-        await self._store_membership(membership, self.replicas, ReplicaSets.from_record(self.run.head, self.config))
+        replica_sets = ReplicaSets.from_record(self.run.head, self.config)
+        if membership != self.run.head.membership:  # The head's membership is durable with its record.
+            replica_sets = self._create_write_quorum(replica_sets, membership)
+        await self._store_membership(membership, self.replicas, replica_sets)
+
+    def get_write_quorum(self, *changed: Membership) -> WriteQuorum:
+        """Returns the replicas that must store a revocation, a failure or the membership `changed`."""
+        return self._create_write_quorum(self.get_replica_sets(self.membership), self.membership, *changed)
+
+    def _create_write_quorum(self, replica_sets: ReplicaSets, *memberships: Membership) -> WriteQuorum:
+        server_list = self.service.transport.known_servers.server_list
+        return WriteQuorum.from_servers(replica_sets, self.config, server_list, *memberships)
 
     def end(self) -> None:
         """Makes every `change_membership` raise UnavailableError. A change that was being written may still apply."""
@@ -92,8 +104,9 @@ class Term:
                 # A separate group, so that these calls do not queue behind the round's.
                 replicas = ReplicaGroup(self.service.transport)
                 replica_sets = ReplicaSets.from_names(self.run.membership.replicas, self.voters)
+                quorum = self._create_write_quorum(replica_sets, current, changed)
                 try:
-                    await self._store_membership(changed, replicas, replica_sets)
+                    await self._store_membership(changed, replicas, quorum)
                 except DeposedError as error:
                     self.has_ended = True  # A second membership with the same ballot and version could not be ordered.
                     raise UnavailableError(str(error)) from None

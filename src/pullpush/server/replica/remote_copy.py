@@ -3,6 +3,7 @@
 from pullpush.errors import UnavailableError
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.write_quorum import WriteQuorum
 from pullpush.server.replica.state import ReplicaState
 from pullpush.transport.service import Service
 
@@ -17,12 +18,11 @@ async def wait_for_remote_copy(service: Service, state: ReplicaState, record: Re
         heads = filter(None, (status.head for status in view.valid.values()))
         return any(head == record or head.position > record.position for head in heads)
 
-    hosts = {spec.name: spec.host for spec in service.config.get_servers("replica")}
-    local_names = {name for name, host in hosts.items() if host == service.spec.host}
-    remote_names = sorted(hosts.keys() - local_names)
-    is_exposing = ReplicaSets.from_record(record, service.config).has_majority(local_names)
+    replica_sets = ReplicaSets.from_record(record, service.config)
+    quorum = WriteQuorum.from_servers(replica_sets, service.config, service.transport.known_servers.server_list)
+    remote_names = quorum.list_required_peers([name for name, host in quorum.hosts if host == service.spec.host])
     is_new = record.round > state.chain.head_round
-    if remote_names and is_exposing and is_new and not has_copy(await state.peers.read_view(record.round, has_copy)):
+    if remote_names and is_new and not has_copy(await state.peers.read_view(record.round, has_copy)):
         raise UnavailableError(
             f"waiting for {' or '.join(remote_names)} to store round {record.round}, which would otherwise be on host "
             f"{service.spec.host} alone; start that replica, or an empty replacement"
