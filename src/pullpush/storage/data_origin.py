@@ -13,6 +13,9 @@ from pullpush.host_state import list_host_state_directories, select_host_state_d
 RUN_ID_FILE_NAME = "run.id"
 """Distinguishes two runs, even with the same initial model. Renewing the certificates does not change it."""
 
+LAUNCH_ID_FILE_NAME = "launch.id"
+"""The counterpart of RUN_ID_FILE_NAME for a run of `demo` or `run`."""
+
 LAUNCH_FILE_NAME = "launch.json"
 """Marks the output directory of `demo` or `run`, which has every replica's directory."""
 
@@ -40,11 +43,12 @@ def _read_head_marker(config: Config, path: Path) -> tuple[int, int] | None:
 
 def has_foreign_data(config: Config) -> bool:
     """Returns whether the data directory has a run id that differs from that of the credentials."""
-    try:
-        stored_id = config.resolve_path(config.run.data_directory, RUN_ID_FILE_NAME).read_bytes()
-        return stored_id != (config.credentials_directory / RUN_ID_FILE_NAME).read_bytes()
-    except OSError:  # Only `init` writes an id, and the directory may be on another machine.
-        return False
+    for name in (RUN_ID_FILE_NAME, LAUNCH_ID_FILE_NAME):
+        with contextlib.suppress(OSError):  # The directory may be on another machine.
+            stored_id = config.resolve_path(config.run.data_directory, name).read_bytes()
+            if stored_id != (config.credentials_directory / name).read_bytes():
+                return True
+    return False
 
 
 def check_run_id(config: Config) -> None:

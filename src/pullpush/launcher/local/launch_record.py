@@ -25,6 +25,10 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     started_at: float
     finish_by: str | None
     """The option as typed: repeating `--finish-by 8h` must not move the deadline."""
+    launch_id: str | None = None
+    """A random id, which the run's credentials and data directory hold too. None in runs of earlier releases."""
+    model_file_hash: str | None = None
+    """The hash of the file `run.initial_model` that the first start wrote. A repeated start may replace that file."""
     input_hashes: dict[str, str] = {}
     """The result of `compute_input_hashes`, as of the last launch that trained."""
     is_export_pending: bool = False

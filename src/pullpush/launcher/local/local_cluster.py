@@ -5,7 +5,7 @@ import contextlib
 import math
 import string
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -132,8 +132,12 @@ class LocalCluster:
         spare_count: int = 0,
         auditor_count: int = 0,
         overrides: Overrides | None = None,
+        claim_paths: Callable[[Config], None] = lambda _: None,
     ) -> Self:
-        """Writes a cluster file and credentials to `directory`. Save the initial model, then call `start`."""
+        """Writes a cluster file and credentials to `directory`. Save the initial model, then call `start`.
+
+        `claim_paths` is called before the first write.
+        """
         ports = PortReservations()
         workers = plan_worker_groups(worker_count, site_count, shard_sizes)
         site_hosts = {group.site: [LOOPBACK] * aggregators_per_site for group in workers}
@@ -149,6 +153,7 @@ class LocalCluster:
         )
         document = apply_overrides(document, overrides or {})
         cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
+        claim_paths(cluster.config)
         create_credentials(cluster.config, sketch_seed)
         document.save(cluster.config.path)
         write_file_versions(cluster.config, append_version([], document, {}))

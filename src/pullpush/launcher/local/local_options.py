@@ -21,6 +21,7 @@ from pullpush.launcher.finish_by import parse_finish_by
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster, plan_spares
+from pullpush.launcher.local.run_paths import claim_new_paths
 from pullpush.launcher.overrides import Overrides, check_repeated_options
 from pullpush.transport.certificate_authority import create_credentials
 
@@ -93,7 +94,7 @@ def _parse_finish_by(options: LocalOptions) -> datetime | None:
     return parse_finish_by(options.finish_by, datetime.now(UTC)) if options.finish_by else None
 
 
-def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -> LocalCluster:
+def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None, record: LaunchRecord) -> LocalCluster:
     """Writes the cluster file and the credentials of a new run."""
     rounds = options.rounds
     finish_by = _parse_finish_by(options)
@@ -118,6 +119,7 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
         spare_count=options.spare_count or 0,
         auditor_count=auditor_count,
         overrides=options.overrides,
+        claim_paths=lambda config: claim_new_paths(config, record),
     )
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import secrets
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -29,6 +30,12 @@ from pullpush.launcher.local.local_options import LocalOptions, create_cluster, 
 from pullpush.launcher.local.local_workers import LocalWorkers, ProcessFactory
 from pullpush.launcher.local.resumption import check_resumption
 from pullpush.launcher.local.retry import clear_stored_failure
+from pullpush.launcher.local.run_paths import (
+    check_data_directory,
+    claim_data_directory,
+    compute_model_file_hash,
+    has_started_servers,
+)
 from pullpush.launcher.locks import hold_lock
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.script_monitor import ScriptPolicy
@@ -85,8 +92,9 @@ class LocalRun:
             record = LaunchRecord.load(directory)
             if record and (directory / CLUSTER_FILE_NAME).exists():
                 config = Config.load(directory / CLUSTER_FILE_NAME)
+                check_data_directory(config, record)
                 _check_rounds_are_present(config, record)
-                if config.resolve_path(config.run.data_directory).exists():
+                if has_started_servers(config):
                     record.check_options(directory, options.fixed_options)
                     with LocalCluster.resume(update_config(config, options, record)) as cluster:
                         record = replace(record, finish_by=options.finish_by, failure=_find_failure(config, record))
@@ -98,12 +106,20 @@ class LocalRun:
                         yield cls(cluster, record)
                     return
             _check_unused(directory, has_failed_start=record is not None)
-            record = LaunchRecord(options=options.fixed_options, started_at=time.time(), finish_by=options.finish_by)
+            record = LaunchRecord(
+                options=options.fixed_options,
+                started_at=time.time(),
+                finish_by=options.finish_by,
+                launch_id=record.launch_id if record else secrets.token_hex(16),
+                model_file_hash=record.model_file_hash if record else None,
+            )
             record.save(directory)
-            with create_cluster(options, shard_sizes) as cluster:
+            with create_cluster(options, shard_sizes, record) as cluster:
                 check_auditors(cluster.config)
                 print_message(f"Starting a run in {directory}; the output of each process goes to its logs/")
                 write_initial_model(cluster.config)
+                record = replace(record, model_file_hash=compute_model_file_hash(cluster.config))
+                record.save(directory)
                 yield cls(cluster, record)
 
     def execute(
@@ -119,6 +135,7 @@ class LocalRun:
 
         `processes` has one process per worker, or a single process for all. `create_process` creates a spare's process.
         """
+        claim_data_directory(self.config, self._record)
         is_finished = not self._prepare_training()
         if is_finished and self._record.script_outcome != "pending":
             processes = []

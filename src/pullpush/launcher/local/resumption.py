@@ -11,11 +11,12 @@ from pathlib import Path
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError
-from pullpush.files import sync_directory
+from pullpush.files import create_directory, sync_directory, write_durably
 from pullpush.inspection.console import print_message
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES
 from pullpush.launcher.initial_model import ModelWriter, capture_candidate, compute_initial_hash, describe_difference
 from pullpush.launcher.local.local_cluster import find_last_stored_round, list_replica_stores
+from pullpush.launcher.local.run_paths import list_data_paths
 
 
 def check_resumption(config: Config, write_model: ModelWriter) -> None:
@@ -42,13 +43,15 @@ def _restart_untrained_run(config: Config, model_path: Path) -> None:
     outputs = [directory / name for name in (*OUTPUT_FILE_NAMES, "report.html")]
     if config.initial_model_path.exists():
         shutil.copy(config.initial_model_path, kept_directory)
-    # Without the data directory, the next launch creates the run again, so a crash at any point is safe.
-    for old_path in (*outputs, config.resolve_path(config.run.data_directory)):
-        if old_path.exists():
-            shutil.move(old_path, kept_directory)
-    sync_directory(kept_directory)
-    model_path.replace(config.initial_model_path)
-    sync_directory(directory)
+    # The initial model is replaced last, so after a crash the next launch finds the same difference and goes on.
+    for old_path in filter(Path.exists, outputs):
+        shutil.move(old_path, kept_directory)
+    create_directory(kept_directory / "data")
+    for old_path in list_data_paths(config):
+        shutil.move(old_path, kept_directory / "data")
+    for changed_directory in (kept_directory / "data", kept_directory, config.resolve_path(config.run.data_directory)):
+        sync_directory(changed_directory)
+    write_durably(config.initial_model_path, [model_path.read_bytes()])
     print_message(
         f"No round was trained, so the run starts from the new initial model; the old one is in {kept_directory}"
     )
