@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness.sample_files import read_files, write_files
+from pullpush.revocation_files import record_revocations
 from tests.cli.commands import wait_until
 from tests.shuffle.fleet import (
     HOST_WORKERS,
@@ -31,6 +32,7 @@ ODD_SAMPLES = {
     f"b1/shared/{'é' * 125}.jpg": b"long name",
     "b1/shared/large.jpg": bytes(5 * 2**20),
 }
+STALE_NAME = "old/0123456789abcdef-class.jpg"
 STRAY_FILES = dict.fromkeys(("a1/.DS_Store", "a1/README", "a1/shared/._same.jpg", "a2/shared/Thumbs.db"), b"stray")
 
 
@@ -62,7 +64,7 @@ def test_shards_partition_the_samples_and_a_later_run_moves_only_changes(fleet):
     (fleet.copy / deleted_name).unlink()
     del samples[deleted_name]
     damaged_name = max(name for name in shards[3] if name.startswith("class-"))
-    write_files(fleet.get_shard_path(3), {damaged_name: bytes(20), "shared/.DS_Store": b"", "old/class.jpg": b""})
+    write_files(fleet.get_shard_path(3), {damaged_name: bytes(20), "shared/.DS_Store": b"", STALE_NAME: b""})
     assert fleet.run_index() == {"sample_count": 323, "class_count": 6, "hashed_count": 25, "assigned_count": 24}
     assert sum(shard["written_count"] for shard in fleet.run_shuffle().values()) == 26
     assert count_shard_samples(fleet.read_shards()) == count_source_samples(samples | changes)
@@ -90,6 +92,20 @@ def test_altered_and_deleted_files_are_named_and_copies_equal_the_recorded_shard
     assert fleet.read_shards(host=AUDITOR) == fleet.read_shards() == shards
     assert list(fleet.run_shuffle(["spare"], "--from-copy")) == [3]
     assert fleet.read_shards([3], "spare") == shards[3:]
+
+
+def test_revoked_host_gets_no_samples_of_its_own_and_is_not_awaited(fleet):
+    """WRONG-1012"""
+    samples = {name: content for name, content in create_samples(30).items() if not name.startswith("b1")}
+    fleet.write_samples(samples)
+    (fleet.copy / "b1").mkdir()
+    record_revocations(fleet.config, ["b1"])
+    fleet.run_index()
+    fleet.run_shuffle(["a1", "a2"], "--timeout-seconds", "100000")
+    shards = fleet.read_shards(range(3))
+    assert count_shard_samples(shards) == count_source_samples(samples)
+    fleet.run_shuffle(["spare"], "--from-copy")
+    assert fleet.read_shards([3], "spare") == shards[:1]
 
 
 def test_absent_host_costs_only_its_samples_and_a_spare_gets_its_whole_share(fleet):

@@ -13,7 +13,7 @@ from pullpush.config import WorkerGroup
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.shuffle.publication import index_samples
 from pullpush.shuffle.sample_index import SampleIndex
-from pullpush.shuffle.shard_directory import claim_output_directory, get_output_name
+from pullpush.shuffle.shard_directory import ShardDirectory, claim_output_directory, get_output_name
 from pullpush.shuffle.shard_index import MAX_SAMPLE_BYTES, Sample
 
 
@@ -21,11 +21,11 @@ def assign_samples(directory, worker_count):
     """Returns the worker of each sample's name."""
     with contextlib.closing(SampleIndex(directory / "index")) as index:
         index.scan_copy(directory / "copy", ["host"], lambda _: None)
-        counts, _ = index.assign_workers(worker_count)
+        counts, _ = index.assign_workers(range(worker_count))
         shards = index.iterate_shards({"host": "a"})
         workers = {sample.name: worker for worker, batches in shards for batch in batches for sample in batch.samples}
-    assert Counter(workers.values()) == dict(enumerate(counts))
-    assert max(counts) - min(counts) <= 1
+    assert Counter(workers.values()) == counts
+    assert max(counts.values()) - min(counts.values()) <= 1
     return workers
 
 
@@ -93,6 +93,29 @@ def test_output_directory_may_hold_no_other_files(tmp_path, output_name):
     with pytest.raises(ConfigError, match=r"overlaps|did not write"):
         claim_output_directory(tmp_path / output_name, tmp_path / "data/source")
     assert not list(tmp_path.rglob(".*"))
+
+
+@pytest.mark.parametrize(
+    ("link", "target"), [("cat", "0/cat"), ("dog/nested/a.jpg", "0/cat/a.jpg"), ("dog/all", "."), ("dog/all", "..")]
+)
+def test_source_may_not_be_linked_into_the_output(tmp_path, link, target):
+    """LOSS-1011"""
+    write_files(tmp_path, {"source/dog/nested/b.jpg": b"", "other/c.jpg": b""})
+    (tmp_path / "source/dog/c.jpg").symlink_to(tmp_path / "other/c.jpg")
+    (tmp_path / "source/dog/cycle").symlink_to(tmp_path / "source")
+    claim_output_directory(output := tmp_path / "disk/output", tmp_path / "source")
+    write_files(output, {"0/cat/a.jpg": b""})
+    claim_output_directory(output, tmp_path / "source")
+    (tmp_path / "source" / link).symlink_to(output / target)
+    with pytest.raises(ConfigError, match="leads into the output directory"):
+        claim_output_directory(output, tmp_path / "source")
+
+
+@pytest.mark.parametrize("name", ["0/cat/labels.csv", "0.partial/notes.txt", "0/.git/HEAD"])
+def test_shard_with_a_file_of_the_user_is_refused(tmp_path, name):
+    write_files(tmp_path, {name: b"", ".pullpush-shuffle/0.index": b""})
+    with pytest.raises(ConfigError, match=name), ShardDirectory(tmp_path, 0).hold_lock():
+        pass
 
 
 @pytest.mark.parametrize("name", [b"../file", b"/etc/file", b"class/../../file", b"class/..", b"class/a\0"])

@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+import os
 
 import msgspec
 import pytest
 
+from harness.sample_files import write_files
 from pullpush.errors import RefusedError
 from pullpush.shuffle import messages
-from pullpush.shuffle.relay import MAX_ORDER_COUNT
-from pullpush.shuffle.shard_index import decode_masks, encode_masks
+from pullpush.shuffle.relay import MAX_FREE_ORDER_COUNT
+from pullpush.shuffle.shard_index import MAX_SAMPLE_BYTES, decode_masks, encode_masks
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import get_host_identity
 from tests.shuffle.fleet import create_samples, start_fleet
@@ -64,17 +66,41 @@ def test_host_is_limited_to_its_own_shard_and_one_record(fleet):
                     await send(route, *arguments, body=body)
             for missing in ({0: 1}, {}):
                 assert decode_masks(await send(messages.RECORD, 0, ids[0], body=encode_masks(missing))) == {0: 1}
-            for _ in range(MAX_ORDER_COUNT):
-                fetch = asyncio.create_task(send(messages.FETCH, 1, ids[1], 0, body=b"\1"))
-                with pytest.raises(RefusedError, match="the delivery may have"):
-                    await send(messages.DELIVER, (await receive()).token, body=bytes(100))
-                with pytest.raises(RefusedError, match="delivery of host a1 failed"):
-                    await fetch
-            with pytest.raises(RefusedError, match="exhausted"):
-                await send(messages.FETCH, 1, ids[1], 0, body=b"\1")
+            fetch = asyncio.create_task(send(messages.FETCH, 1, ids[1], 0, body=b"\1"))
+            with pytest.raises(RefusedError, match="the delivery may have"):
+                await send(messages.DELIVER, (await receive()).token, body=bytes(100))
+            with pytest.raises(RefusedError, match="delivery of host a1 failed"):
+                await fetch
 
     fleet.run_index()
     asyncio.run(check_limits())
+
+
+def test_repeated_orders_are_served_at_the_rate_of_the_receivers_budget(tmp_path):
+    """WRONG-1012. The budget of a1's two workers pays for eight such samples."""
+
+    async def count_orders_until_throttled(fleet):
+        server = fleet.config.get_servers("aggregator")[0].name
+        log_path = fleet.config.resolve_path("logs", f"{server}.log")
+        async with connect_host(fleet, "a1", server) as (send, receive, ids):
+            for order_count in range(4 * MAX_FREE_ORDER_COUNT):
+                fetch = asyncio.create_task(send(messages.FETCH, 0, ids[0], 0, body=b"\1"))
+                token = (await receive()).token
+                delivery = asyncio.create_task(send(messages.DELIVER, token, body=b"x"))
+                while not fetch.done():
+                    if "exceeded its budget of sent bytes" in log_path.read_text():
+                        return order_count
+                    await asyncio.sleep(0.01)
+                assert (await fetch, await delivery)[0] == b"x"
+
+    with start_fleet(tmp_path) as fleet:
+        write_files(fleet.copy, {f"a1/class/{number}": b"" for number in range(4)})
+        for path in fleet.copy.glob("a1/class/*"):
+            os.truncate(path, MAX_SAMPLE_BYTES)
+        for host in ("a2", "b1"):
+            (fleet.copy / host).mkdir()
+        fleet.run_index()
+        assert MAX_FREE_ORDER_COUNT + 2 < asyncio.run(count_orders_until_throttled(fleet)) < 2 * MAX_FREE_ORDER_COUNT
 
 
 def test_malformed_deliveries_write_nothing(fleet):

@@ -14,9 +14,10 @@ from pullpush.concurrency import gather_all
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.protocol import routes
+from pullpush.revocation_files import read_revocations
 from pullpush.shuffle import messages
 from pullpush.shuffle.sample_index import SampleIndex, list_class_names
-from pullpush.shuffle.shard_index import Batch, ShardHeader, compute_index_id, write_shard_index
+from pullpush.shuffle.shard_index import Batch, ShardHeader, compute_index_id, encode_masks, write_shard_index
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
 
@@ -45,31 +46,47 @@ def index_samples(
         )
     host_sites = dict(zip(config.worker_hosts, config.worker_sites, strict=True))
     class_names = list_class_names(copy_directory, host_sites)
+    revoked_workers = _list_revoked_workers(config)
+    workers = [worker for worker in range(config.worker_count) if worker not in revoked_workers]
     with contextlib.closing(SampleIndex(index_path)) as index:
         task = progress.add_task("Indexing", total=None)
         hashed_count = index.scan_copy(copy_directory, host_sites, lambda count: progress.advance(task, count))
-        sample_counts, assigned_count = index.assign_workers(config.worker_count)
-        progress.update(task, total=sum(sample_counts))
+        sample_counts, assigned_count = index.assign_workers(workers)
+        progress.update(task, total=sum(sample_counts.values()))
 
-        def iterate_shards() -> Iterator[tuple[int, ShardHeader, Iterator[Batch]]]:
-            task = progress.add_task("Uploading", total=sum(sample_counts))
-            for worker, batches in index.iterate_shards(host_sites):
-                header = ShardHeader(
-                    nonce=secrets.token_hex(16),
-                    site_worker_count=config.worker_sites.count(config.worker_sites[worker]),
-                    sample_count=sample_counts[worker],
-                    max_missing_count=int(max_missing * sample_counts[worker]),
-                    class_names=class_names,
-                )
-                yield worker, header, batches
-                progress.advance(task, header.sample_count)
+        def iterate_shards() -> Iterator[tuple[int, ShardHeader, list[Batch]]]:
+            task = progress.add_task("Uploading", total=sum(sample_counts.values()))
+            for worker, batch_iterator in index.iterate_shards(host_sites):
+                # A revoked index may never train, so it repeats another worker's share, for a spare that takes it.
+                batches = list(batch_iterator)
+                for receiver in (worker, *revoked_workers[workers.index(worker) :: len(workers)]):
+                    header = ShardHeader(
+                        nonce=secrets.token_hex(16),
+                        site_worker_count=config.worker_sites.count(config.worker_sites[receiver]),
+                        sample_count=sample_counts[worker],
+                        max_missing_count=int(max_missing * sample_counts[worker]),
+                        class_names=class_names,
+                    )
+                    yield receiver, header, batches
+                progress.advance(task, sample_counts[worker])
 
         if not offline:
-            asyncio.run(_upload_shards(config, iterate_shards()))
-    return IndexSummary(sum(sample_counts), len(class_names), hashed_count, assigned_count)
+            asyncio.run(_upload_shards(config, iterate_shards(), revoked_workers))
+    return IndexSummary(sum(sample_counts.values()), len(class_names), hashed_count, assigned_count)
 
 
-async def _upload_shards(config: Config, shards: Iterator[tuple[int, ShardHeader, Iterator[Batch]]]) -> None:
+def _list_revoked_workers(config: Config) -> list[int]:
+    """Returns the indices whose listed host is revoked. Raises ConfigError if there is no other."""
+    revocations = read_revocations(config) | config.revoked_hosts | config.revoked_workers
+    workers = [worker for worker, host in enumerate(config.worker_hosts) if {worker, host} & revocations]
+    if len(workers) == config.worker_count:
+        raise ConfigError(f"{config.path} has no worker host that is not revoked, so no host could send its samples")
+    return workers
+
+
+async def _upload_shards(
+    config: Config, shards: Iterator[tuple[int, ShardHeader, list[Batch]]], revoked_workers: list[int]
+) -> None:
     transport = Transport(config, OPERATOR)
     aggregators = transport.config.get_servers("aggregator")
     try:
@@ -80,9 +97,11 @@ async def _upload_shards(config: Config, shards: Iterator[tuple[int, ShardHeader
             candidates = [server for server in aggregators if server.site == config.worker_sites[worker]] or aggregators
             with tempfile.TemporaryDirectory() as directory:
                 write_shard_index(path := Path(directory, "index"), header, batches)
-                url_path = messages.STORE_INDEX.get_path(worker, compute_index_id(path))
+                url_path = messages.STORE_INDEX.get_path(worker, index_id := compute_index_id(path))
                 server = candidates[worker % len(candidates)].name
                 async with transport.request(server, url_path, messages.stream_file(path), idle_seconds=60):
                     pass
+            if worker in revoked_workers:  # Its host cannot record the shard, and no other host is to wait for that.
+                await transport.fetch(server, messages.RECORD.get_path(worker, index_id), encode_masks({}))
     finally:
         await transport.close()

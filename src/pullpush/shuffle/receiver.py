@@ -37,7 +37,7 @@ from pullpush.shuffle.shard_index import (
 _Result = TypeVar("_Result")
 _PendingBatch = tuple[int, str, int]
 """The batch number, the source host's site, and the bytes of the missing samples."""
-_TRANSIENT_REASONS = ("absent", "busy", "exhausted")
+_TRANSIENT_REASONS = ("absent", "busy")
 _CONTENTS_DECODER = msgspec.msgpack.Decoder(Annotated[list[memoryview | None], Meta(max_length=MAX_BATCH_SAMPLES)])
 _IDLE_SECONDS = messages.ORDER_TIMEOUT_SECONDS + 10
 _RETRIES_PER_SECOND = 10

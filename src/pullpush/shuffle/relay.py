@@ -27,9 +27,9 @@ from pullpush.shuffle.shard_index import MAX_BATCH_SAMPLES, ShardIndex, count_sa
 from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import Stream
 
-MAX_ORDER_COUNT = 16
-"""The most orders for one batch. Ordered bytes are exempt from the budgets, so this limit bounds the traffic that
-colluding hosts can cause.
+MAX_FREE_ORDER_COUNT = 16
+"""The orders for one batch that are exempt from the budgets. Further ones are charged to the receiver's, which bounds
+the traffic that colluding hosts can cause.
 """
 _MAX_MASK_BYTES = MAX_BATCH_SAMPLES // 8
 _MAX_PREFIX_BYTES = 16
@@ -175,14 +175,15 @@ class ShuffleRelay:
         batch = shard.index.read_batch(number)
         if (source := self._sources.get(batch.host)) is None:
             raise RefusedError("absent", f"host {batch.host} does not run `pullpush shuffle`")
-        if shard.order_counts[number] >= MAX_ORDER_COUNT:
-            raise RefusedError("exhausted", f"the batch was ordered {MAX_ORDER_COUNT} times; run `pullpush index`")
         if shard.fetch_count >= messages.MAX_FETCH_COUNT:
             raise RefusedError("busy", f"a worker may fetch {messages.MAX_FETCH_COUNT} batches at a time")
         shard.order_counts[number] += 1
         shard.fetch_count += 1
         try:
             order = Order(secrets.token_hex(16), list(batch.select_samples(mask).values()))
+            if shard.order_counts[number] > MAX_FREE_ORDER_COUNT:
+                call.budget.spend("sent bytes", sum(sample.size for sample in order.samples))
+                call.budget.spend("requests")
             if isinstance(body := await self._order_samples(batch.host, source, order), str):
                 raise RefusedError("absent", body)
             try:

@@ -15,7 +15,7 @@ from blake3 import blake3
 from pullpush.errors import ConfigError
 from pullpush.shuffle.shard_index import MAX_SAMPLE_BYTES, Batch, Sample, group_batches
 
-_METADATA_NAMES = (b"Thumbs.db", b"desktop.ini", b"__MACOSX")
+_METADATA_NAMES = (b".DS_Store", b"Thumbs.db", b"desktop.ini", b"__MACOSX")
 _APPLICATION_ID = 0x70706931
 _THREAD_COUNT = 8
 """The number of concurrent reads. A network file system needs several."""
@@ -34,10 +34,15 @@ COMMIT;
 """
 
 
+def is_metadata_name(name: bytes) -> bool:
+    """Returns whether `name` is one that file managers create."""
+    return name in _METADATA_NAMES or name.startswith(b"._")
+
+
 def _scan_directory(directory: bytes) -> Iterator[os.DirEntry[bytes]]:
     """Yields the entries that are neither hidden nor a file manager's metadata."""
     with os.scandir(directory) as entries:
-        yield from (entry for entry in entries if not entry.name.startswith(b".") and entry.name not in _METADATA_NAMES)
+        yield from (entry for entry in entries if not (entry.name.startswith(b".") or is_metadata_name(entry.name)))
 
 
 def _walk_files(directory: bytes) -> Iterator[tuple[bytes, os.stat_result]]:
@@ -106,18 +111,19 @@ class SampleIndex:
             self._database.execute("DELETE FROM samples WHERE scan_id != ?", [scan_id])
         return hashed_count
 
-    def assign_workers(self, worker_count: int) -> tuple[list[int], int]:
+    def assign_workers(self, workers: Sequence[int]) -> tuple[dict[int, int], int]:
         """Returns each worker's sample count, and the number of samples assigned. The counts differ by at most 1.
 
         The stored samples are balanced first, with the fewest moves, so that every worker gets equally many new
         samples.
         """
+        worker_count = len(workers)
         stored = dict(self._database.execute("SELECT worker, count(*) FROM samples GROUP BY worker"))
         new_count = stored.pop(None, 0)
         if (total_count := new_count + sum(stored.values())) < worker_count:
             raise ConfigError(f"there are {total_count} samples for {worker_count} workers; each needs at least one")
         quotient, remainder = divmod(total_count - new_count, worker_count)
-        ranking = sorted(range(worker_count), key=lambda worker: -stored.get(worker, 0))
+        ranking = sorted(workers, key=lambda worker: -stored.get(worker, 0))
         quotas = {worker: quotient + (rank < remainder) for rank, worker in enumerate(ranking)}
         heap = sorted((min(stored.get(worker, 0), quota), worker) for worker, quota in quotas.items())
         kept_count = sum(count for count, _ in heap)
@@ -142,7 +148,7 @@ class SampleIndex:
             picks = database.execute("SELECT worker, id FROM picks ORDER BY id")
             database.executemany("UPDATE samples SET worker = ? WHERE id = ?", picks)
             database.execute("DROP TABLE picks")
-        return [count for count, _ in sorted(heap, key=itemgetter(1))], total_count - kept_count
+        return {worker: count for count, worker in heap}, total_count - kept_count
 
     def iterate_shards(self, host_sites: Mapping[str, str]) -> Iterator[tuple[int, Iterator[Batch]]]:
         """Yields each worker with its batches, which must be consumed before the next worker."""

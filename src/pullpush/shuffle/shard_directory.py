@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import shutil
 import sqlite3
 from collections.abc import Iterator
@@ -13,11 +14,13 @@ from blake3 import blake3
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import create_directory
 from pullpush.shuffle.links import read_sample
+from pullpush.shuffle.sample_index import is_metadata_name
 from pullpush.shuffle.shard_index import Masks, Sample, ShardIndex
 
 STATE_DIRECTORY_NAME = ".pullpush-shuffle"
 """Marks an output directory, in which `pullpush shuffle` may delete files."""
 _MAX_TAIL_BYTES = 255 - 17
+_OUTPUT_NAME_PATTERN = re.compile(r"[0-9a-f]{16}-")
 _UTF8_CONTINUATION_BYTES = bytes(range(0x80, 0xC0))
 
 
@@ -31,8 +34,49 @@ def claim_output_directory(output_directory: Path, source_directory: Path) -> Pa
     names = set(os.listdir(output)) if output.exists() else set()
     if STATE_DIRECTORY_NAME not in names and names - {"lost+found"}:
         raise ConfigError(f"the output directory {output} has files that `pullpush shuffle` did not write")
+    if names:
+        _check_source_links(output, source)
     create_directory(state_directory := output / STATE_DIRECTORY_NAME)
     return state_directory
+
+
+def _read_inode(path: str | Path) -> tuple[int, int]:
+    status = os.stat(path)
+    return status.st_dev, status.st_ino
+
+
+def _check_source_links(output: Path, source: Path) -> None:
+    """Raises ConfigError if a symbolic link or a mount under `source` leads into `output`."""
+    output_inodes = set()
+    for directory, _, _ in os.walk(output):
+        with contextlib.suppress(FileNotFoundError):  # Another machine may be renaming its shard.
+            output_inodes.add(_read_inode(directory))
+    pending, visited_inodes = [str(source)], set()
+    while pending:
+        linked_path = pending.pop()
+        with contextlib.suppress(OSError):  # An unreadable sample is reported when it is ordered.
+            is_directory = os.path.isdir(linked_path)
+            inode = _read_inode(linked_path if is_directory else os.path.dirname(os.path.realpath(linked_path)))
+            if inode in output_inodes:
+                raise ConfigError(
+                    f"the source {linked_path} leads into the output directory {output}, whose files `pullpush "
+                    "shuffle` deletes; choose another output directory"
+                )
+            if is_directory and inode not in visited_inodes:
+                visited_inodes.add(inode)
+                with os.scandir(linked_path) as entries:
+                    pending += [entry.path for entry in entries if entry.is_symlink() or entry.is_dir()]
+
+
+def _check_own_files(shard_path: Path) -> None:
+    """Raises ConfigError for a file that is neither a shuffled sample nor a file manager's metadata."""
+    for directory, _, names in os.walk(shard_path):
+        for name in names:
+            if not (_OUTPUT_NAME_PATTERN.match(name) or is_metadata_name(os.fsencode(name))):
+                raise ConfigError(
+                    f"`pullpush shuffle` did not write {os.path.join(directory, name)!r}, and a shard may hold only "
+                    "its samples; move or delete that file"
+                )
 
 
 def _check_component(name: bytes) -> bytes:
@@ -71,6 +115,7 @@ class ShardDirectory:
         for path in (self.final_path, self._partial_path):
             if path.is_symlink():
                 raise ConfigError(f"{path} is a symbolic link; link the whole output directory instead")
+            _check_own_files(path)
         with self.index_path.with_suffix(".lock").open("a") as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
