@@ -86,6 +86,7 @@ class GateSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     mode: GateMode = "auto"
     margin: Annotated[float, Meta(ge=0, le=1)] = 0.02
+    absolute_margin: Annotated[float, Meta(ge=0, le=1e30)] = 0
     min_accuracy: Annotated[float, Meta(ge=0, le=1)] | None = None
     baseline_model: Annotated[str, Meta(min_length=1)] | None = None
     timeout_seconds: Annotated[float, Meta(ge=0, le=1e6)] = 600.0

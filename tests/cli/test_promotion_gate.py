@@ -1,5 +1,6 @@
 """The promotion gate, through the commands. The model is a 2 x 2 matrix, which is right if it is near the identity."""
 
+import contextlib
 import json
 import shlex
 import shutil
@@ -130,6 +131,77 @@ def test_overdue_run_is_judged_by_the_round_that_it_exports(cluster, operator):
     with pytest.raises(RejectedModelError, match="in round 2"):
         run_command("wait", operator)
     assert list_models(operator) == {"rejected", "best"}
+
+
+@pytest.mark.parametrize("round_count", [2, 3], ids=["unfinished", "finished"])
+@pytest.mark.parametrize("evaluation", ["passed", "rejected", "below the floor", "incomplete"])
+def test_every_export_obeys_the_gate_in_every_state(cluster, tmp_path, round_count, evaluation):
+    """WRONG-1021 and WRONG-1022. To `export`, an overdue or failed run is an unfinished one."""
+    run, evaluations = tmp_path / "run", evaluate_run(cluster.config.path)
+    next(evaluations)
+    train_rounds(cluster, 2 * IDENTITY if evaluation == "passed" else SWAP, round_count)
+    edit_cluster_file(run, gate=GateSettings(timeout_seconds=0, min_accuracy=0.9))
+    if evaluation == "below the floor":  # No model tells equal inputs apart.
+        batches = [(torch.ones(2, 2), torch.arange(2))]
+        next(pullpush.evaluate_commits(torch.nn.Linear(2, 2, bias=False), batches, run))
+    elif evaluation != "incomplete":
+        next(evaluations)
+    run_command("archive", run, tmp_path / "archive")
+
+    def export_round(source, *options):
+        with contextlib.suppress(RejectedModelError):
+            return read_json("export", source, "--overwrite", "-o", tmp_path / "model", *options)["round"]
+
+    for source, is_stopped in [(run, False), (tmp_path / "archive", False), (run, True)]:
+        if is_stopped:
+            cluster.stop()
+        if not (is_stopped and evaluation == "passed" and round_count < 3):  # The head of those disks is unknown.
+            assert export_round(source) == (round_count if evaluation == "passed" else None)
+        assert export_round(source, "--best") == {"passed": round_count, "rejected": 0}.get(evaluation)
+        assert export_round(source, "--round", 1) == 1
+
+
+def test_second_evaluator_measures_the_best_stretch_of_the_first(tmp_path):
+    """WRONG-1024. Alone, it would measure only every fourth round."""
+    run, settings = tmp_path / "run", RunSettings(rounds=40, local_steps=1)
+    with start_array_cluster(run, {"weight": SWAP}, settings) as cluster:
+        edit_cluster_file(run, gate=GateSettings(min_accuracy=0))
+        evaluations = evaluate_run(run)
+        with pullpush.ArrayWorker({"weight": SWAP}, cluster.config.path, index=0) as worker:
+            while current := worker.begin_round():
+                next(evaluations)
+                worker.parameters[:4] = (IDENTITY if 37 <= current.number <= 39 else SWAP).ravel()
+                worker.finish_round(1, 0.1)
+        for evaluator in (evaluations, evaluate_run(run)):
+            list(evaluator)
+            with pytest.raises(RejectedModelError, match=r"but it was 100\.00% in round 3[789]"):
+                run_command("wait", run)
+            assert list_models(run) == {"rejected", "best"}
+
+
+def test_evaluator_with_another_class_order_is_refused(cluster):
+    """WRONG-1025"""
+    with pullpush.ArrayWorker({"weight": IDENTITY}, cluster.config.path, index=0) as worker:
+        worker.declare_classes(enumerate(["cat", "dog"]))
+        while worker.begin_round():
+            worker.finish_round(1, 0.1)
+    dataset = torch.utils.data.TensorDataset(*HELD_OUT[0])
+    arguments = torch.nn.Linear(2, 2, bias=False), torch.utils.data.DataLoader(dataset), cluster.config.path
+    for dataset.classes in (["dog"], ["dog", "cat"], ["cat", "cow"]):
+        with pytest.raises(pullpush.ConfigError, match="but for the workers, label index"):
+            next(pullpush.evaluate_commits(*arguments))
+    assert next(pullpush.evaluate_commits(*arguments, class_names=["cat"])).accuracy == 1
+
+
+@pytest.mark.parametrize("first_mode", ["auto", "required", "off"])
+def test_template_does_not_inherit_an_override_of_the_gate(tmp_path, first_mode):
+    """WRONG-1023"""
+    pullpush.save_model(model := tmp_path / "model", {"weight": IDENTITY})
+    hosts = "--servers", "a=127.0.0.1", "--workers", "a=gpu-1", "--rounds", 3
+    run_command("init", tmp_path / "1", *hosts, "--initial-model", model, "--set", f"gate.mode={first_mode}")
+    edit_cluster_file(tmp_path / "1", gate=GateSettings(mode="off"))
+    run_command("init", tmp_path / "2", "--template", tmp_path / "1" / "cluster.toml", "--initial-model", model)
+    assert Config.load(tmp_path / "2" / "cluster.toml").document.gate.mode == first_mode
 
 
 def test_cold_start_is_compared_with_the_baseline_model(tmp_path):

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from pullpush.config import GateSettings
 from pullpush.inspection.evaluation import Evaluation
-from pullpush.inspection.gate import judge_round, list_missing_rounds
+from pullpush.inspection.gate import find_ungated_best, judge_round, list_missing_rounds, select_model
 
 
 def create_series(accuracies, started_at=1.0, **fields):
@@ -48,8 +48,36 @@ def test_default_settings_reject_a_regression_and_an_untrained_model(accuracies,
 
 def test_default_floor_rejects_a_model_that_always_predicts_the_frequent_class():
     assert "guessing gives 50.00%" in judge(create_series([0.99] * 2, class_accuracies=[1, 0, None])).reason
-    assert judge(create_series([0.8] * 2, class_accuracies=[0.8, 0.7])).state == "passed"
+    assert judge(create_series([0.5, 0.8], class_accuracies=[0.8, 0.7])).state == "passed"
     assert judge(create_series([0.01] * 2, class_accuracies=[0.01] * 1000)).state == "passed"
+
+
+def test_two_class_model_that_has_not_improved_needs_a_higher_or_a_stated_floor():
+    """WRONG-1025"""
+    untrained = create_series([0.65, 0.66], class_accuracies=[0.6, 0.7])
+    assert "has not improved on round 0" in judge(untrained).reason
+    assert judge(untrained, min_accuracy=0.6).state == "passed"
+    assert judge(create_series([0.95] * 2, class_accuracies=[0.95] * 2)).state == "passed"
+
+
+def test_margin_of_a_metric_follows_each_reference_and_not_round_0():
+    """WRONG-1020"""
+    fields = {"model_hash": "", "evaluator_started_at": 1, "lower_is_better": True}
+    fields |= {"baseline_model": "old", "baseline_accuracy": 1.05}
+    series = [Evaluation(round=index, metrics={"mse": value}, **fields) for index, value in enumerate([1e4, 101, 101])]
+    assert judge(series).state == "passed"
+    assert "baseline_model has 1.05" in judge(series, baseline_model="old").reason
+    assert judge(series, baseline_model="old", absolute_margin=100).state == "passed"
+
+
+def test_best_round_is_from_a_complete_series_and_reaches_the_floor():
+    """WRONG-1022"""
+    evaluations = [*create_series([0.1, 0.8, 0.5], 1.0), *create_series([0.1], 2.0)]
+    for min_accuracy, expected_state in [(None, "passed"), (0.9, "rejected")]:
+        number, verdict = select_model(evaluations, GateSettings(min_accuracy=min_accuracy), 2, 1, use_best=True)
+        assert (number, verdict.state) == (1, expected_state)
+    assert select_model(evaluations[3:], GateSettings(), 2, 1, use_best=True)[1].state == "incomplete"
+    assert find_ungated_best(evaluations, 2).round == 1
 
 
 def test_min_accuracy_replaces_the_default_floor():

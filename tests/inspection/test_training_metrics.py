@@ -94,7 +94,8 @@ def test_bad_metric_is_refused(values, message):
 @pytest.mark.parametrize(
     ("values", "lower_is_better", "expected_state", "expected_best_round"),
     [
-        ([900, 1, 2], True, "passed", None),
+        ([900, 1, 1.02], True, "passed", None),
+        ([900, 1, 2], True, "rejected", 1),
         ([900, 1, 30], True, "rejected", 1),
         ([0.010, 0.011, 0.011], True, "rejected", 0),
         ([900, 1, None], True, "rejected", 1),

@@ -42,7 +42,7 @@ def status(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
 
     with _open_run(run, timeout_seconds=5) as (client, files):
         overview, _ = read_overview(client, files)
-        if overview.state == "finished" and overview.round is not None:
+        if overview.state in ("finished", "failed", "archived") and overview.round is not None:
             with contextlib.suppress(UnavailableError, IntegrityError):
                 overview.gate = Gate(client, files).read_verdict(overview.round)
     print_result(as_json, overview, format_overview(overview))
@@ -86,8 +86,7 @@ def export(
         if best and round_number is not None:
             raise ConfigError("give --best or --round, not both")
         if round_number is None:
-            gate = Gate(client, files)
-            round_number = gate.find_best_round() if best else gate.check_export()
+            round_number = Gate(client, files).select_export(use_best=best)
         if average:
             record = client.export_average(location, average, round_number, overwrite=overwrite)
         else:

@@ -3,9 +3,12 @@
 import contextlib
 import math
 from collections.abc import Iterable, Mapping
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
+
+EarlierRole = Literal["peak", "best"]
 
 
 class Evaluation(Struct, frozen=True, kw_only=True):
@@ -27,6 +30,8 @@ class Evaluation(Struct, frozen=True, kw_only=True):
     metrics: dict[str, float | None] = {}
     """The user's metrics by name. The gate judges the first metric. None stands for NaN or infinity."""
     lower_is_better: bool = False
+    earlier_role: EarlierRole | None = None
+    """Set if the round was evaluated because it is an earlier evaluator's best stretch or best round."""
 
     @property
     def name(self) -> str:

@@ -15,14 +15,17 @@ from torch import Tensor, nn
 
 from pullpush.client import Client
 from pullpush.errors import ConfigError, UnavailableError
-from pullpush.inspection.evaluation import Evaluation
-from pullpush.inspection.gate import get_evaluation_interval, list_missing_rounds
+from pullpush.inspection.evaluation import EarlierRole, Evaluation
+from pullpush.inspection.gate import get_evaluation_interval, list_earlier_roles, list_missing_rounds
+from pullpush.inspection.promotion import Gate
 from pullpush.inspection.run_files import RunFiles
+from pullpush.protocol.class_list import ClassList, find_class_conflict
 from pullpush.protocol.layout import Array, Layout, TensorSpec, remove_compile_prefixes
 from pullpush.protocol.records import Record
 from pullpush.protocol.training_metrics import MAX_METRIC_COUNT, MAX_NAME_BYTES, is_valid_name
 from pullpush.storage.model_file import conform_tensors, load_model
 from pullpush.worker.environment import CLUSTER_FILE_VARIABLE
+from pullpush.worker.torch.class_names import find_class_labels
 from pullpush.worker.torch.tensors import convert_to_tensor, describe_tensors, get_tensors
 
 Batches = Iterable[tuple[Tensor, Tensor]]
@@ -36,6 +39,7 @@ def evaluate_commits(
     *,
     metrics: MetricFunction | None = None,
     lower_is_better: bool | None = None,
+    class_names: Iterable[str] | None = None,
 ) -> Iterator[Evaluation]:
     """Loads each newest committed model into the classifier `model` and yields its accuracy, until the run ends.
 
@@ -46,6 +50,9 @@ def evaluate_commits(
 
     `metrics(model, loader)` replaces the accuracy, and returns values by name. The gate judges the first value, so
     `metrics` requires `lower_is_better`.
+
+    `class_names` has the class of each label index, by default from the loader's dataset. Raises ConfigError if the
+    workers number the classes differently.
     """
     if (metrics is None) != (lower_is_better is None):
         raise ConfigError("give `metrics` and `lower_is_better` together, or neither for the accuracy")
@@ -60,10 +67,12 @@ def evaluate_commits(
 
     if not (path := run or os.environ.get(CLUSTER_FILE_VARIABLE)):
         raise ConfigError("no run to evaluate: pass `run`, or start the script with --evaluator")
+    labels = find_class_labels(loader) if class_names is None else enumerate(map(str, class_names))
+    classes = ClassList.from_entries(labels)
     files = RunFiles.locate(path)
     with Client(files.source) as client:
         files.append_evaluations([])
-        evaluator = _Evaluator(client, files, model, measure_model)
+        evaluator = _Evaluator(client, files, model, measure_model, classes)
         next_round = 0
         for record in client.follow_commits():
             while record.round >= next_round:
@@ -77,7 +86,12 @@ class _Evaluator:
     """The evaluations of one call of `evaluate_commits`, which the gate compares only with each other."""
 
     def __init__(
-        self, client: Client, files: RunFiles, model: nn.Module, measure: Callable[[Mapping[str, Array]], Evaluation]
+        self,
+        client: Client,
+        files: RunFiles,
+        model: nn.Module,
+        measure: Callable[[Mapping[str, Array]], Evaluation],
+        classes: ClassList,
     ) -> None:
         self._client = client
         self._files = files
@@ -88,17 +102,26 @@ class _Evaluator:
         self._baseline_accuracy: float | None = None
         self._evaluations: dict[int, Evaluation] = {}
         self._published_count = 0
+        self._earlier_roles: dict[int, EarlierRole] = {}
+        self._classes = classes
+        self._unchecked_round = 1
 
     def evaluate_up_to(self, head: Record) -> Evaluation:
         """Evaluates the earlier rounds that the gate lacks, then `head`. May be called again after UnavailableError."""
         manifest = self._client.get_manifest()
+        interval = get_evaluation_interval(manifest.settings["run.rounds"])
         if not self._evaluations:
             self._publish_evaluations(0)  # Tells other machines that the run has an evaluator.
             _check_model(Layout(manifest.tensors), describe_tensors(get_tensors(self._model)))
             if self._settings.baseline_model and self._settings.mode != "off":
                 self._baseline_accuracy = self._measure_baseline(self._settings.baseline_model)
-        interval = get_evaluation_interval(manifest.settings["run.rounds"])
+            earlier = Gate(self._client, self._files).read_gated_evaluations() or []
+            self._earlier_roles = list_earlier_roles(earlier, head.round, interval)
+        self._check_classes(head.round)
         rounds = list_missing_rounds(self._evaluations, head.round, interval)
+        # `head` is last, so that the series is complete only once it has the earlier evaluators' best rounds too.
+        roles = {number: role for number, role in self._earlier_roles.items() if role == "peak" or number not in rounds}
+        rounds = sorted({*rounds, *roles} - self._evaluations.keys())
         for round_number in rounds[-1:] if self._settings.mode == "off" else rounds:
             (record,) = self._client.get_records(round_number, round_number)
             evaluation = replace(
@@ -108,6 +131,7 @@ class _Evaluator:
                 evaluator_started_at=self._started_at,
                 baseline_model=None if self._baseline_accuracy is None else self._settings.baseline_model,
                 baseline_accuracy=self._baseline_accuracy,
+                earlier_role=roles.get(round_number) if round_number else None,
             )
             self._files.append_evaluations([evaluation])
             self._evaluations[round_number] = evaluation
@@ -115,6 +139,17 @@ class _Evaluator:
         # A replica may have been emptied or replaced since it received the earlier evaluations.
         self._publish_evaluations(0 if head.commit.is_final else self._published_count)
         return self._evaluations[head.round]
+
+    def _check_classes(self, last_round: int) -> None:
+        """Raises ConfigError if the records up to `last_round` give a label index of the loader another class."""
+        if self._classes.entries and self._unchecked_round <= last_round:
+            for record in self._client.get_records(self._unchecked_round, last_round):
+                if conflict := find_class_conflict(self._classes.entries, record.classes):
+                    raise ConfigError(
+                        f"in the held-out data, {conflict}; give it the workers' `class_to_idx`, or, if the script "
+                        "maps the labels itself, pass the resulting classes as `evaluate_commits(..., class_names=...)`"
+                    )
+            self._unchecked_round = last_round + 1
 
     def _publish_evaluations(self, first_index: int) -> None:
         evaluations = list(self._evaluations.values())

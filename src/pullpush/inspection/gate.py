@@ -10,13 +10,18 @@ from typing import Literal
 from msgspec import Struct
 
 from pullpush.config import GateSettings
-from pullpush.inspection.evaluation import Evaluation
+from pullpush.inspection.evaluation import EarlierRole, Evaluation
 
 _INTERVAL_COUNT = 10
 _MAX_NEIGHBOR_COUNT = 20
 """The most neighbors on each side of an evaluation in its running median."""
 _MAX_GAIN_OVER_CHANCE = 0.1
 """The default floor is twice the accuracy of guessing, but exceeds that accuracy by at most this value."""
+_MAX_UNIMPROVED_FLOOR = 0.9
+"""The limit in its place for a model that is no better than round 0. Untrained two-class networks have reached 89%."""
+
+_Series = dict[int, Evaluation]
+"""One evaluator's evaluations, in round order."""
 
 
 class Verdict(Struct, frozen=True):
@@ -47,52 +52,86 @@ def list_missing_rounds(evaluated_rounds: Collection[int], last_round: int, inte
 
 def judge_round(evaluations: Sequence[Evaluation], settings: GateSettings, round_number: int, interval: int) -> Verdict:
     """Returns the newest evaluator's complete verdict. Evaluators are judged separately, as their data may differ."""
-    series: dict[float, dict[int, Evaluation]] = {}
+    return select_model(evaluations, settings, round_number, interval, use_best=False)[1]
+
+
+def select_model(
+    evaluations: Sequence[Evaluation], settings: GateSettings, last_round: int, interval: int, *, use_best: bool
+) -> tuple[int, Verdict]:
+    """Returns the round to export, which is `last_round` or the best up to it, and the verdict on that round."""
+    all_series = _group_series(evaluations, last_round)
+    gaps = [_find_gap(series, settings, last_round, interval) for series in all_series]
+    if None not in gaps:
+        return last_round, Verdict("incomplete", next(filter(None, gaps), "no round has been evaluated"))
+    series = all_series[gaps.index(None)]
+    best = _find_best(series)
+    best_problem = _find_shortfall(best, series[0], settings)
+    if use_best:
+        return best.round, _create_verdict(best, best_problem, None)
+    last, peak = series[last_round], _find_peak(series, interval)
+    problem = _find_shortfall(last, series[0], settings)
+    if _is_worse(last, peak.value, settings):
+        problem = f"it was {peak.format_value(peak.value)} in round {peak.round} ({_describe_margin(last, settings)})"
+    return last_round, _create_verdict(last, problem, None if best_problem else best.round)
+
+
+def find_ungated_best(evaluations: Sequence[Evaluation], last_round: int) -> Evaluation | None:
+    """Returns the best evaluation of the newest evaluator that has come the furthest, for a run without the gate."""
+    series = max(_group_series(evaluations, last_round), key=max, default=None)
+    return _find_best(series) if series else None
+
+
+def list_earlier_roles(evaluations: Sequence[Evaluation], last_round: int, interval: int) -> dict[int, EarlierRole]:
+    """Returns the rounds that a new evaluator must measure too, since its sparser series could miss them."""
+    all_series = _group_series(evaluations, last_round)
+    roles: dict[int, EarlierRole] = {_find_best(series).round: "best" for series in all_series}
+    return roles | {_find_peak(series, interval).round: "peak" for series in all_series}
+
+
+def _group_series(evaluations: Sequence[Evaluation], last_round: int) -> list[_Series]:
+    """Returns each evaluator's series up to `last_round`, the newest evaluator first."""
+    series: dict[float, _Series] = {}
     for evaluation in sorted(evaluations, key=lambda evaluation: evaluation.round):
-        if evaluation.evaluator_started_at is not None and evaluation.round <= round_number:
-            series.setdefault(evaluation.evaluator_started_at, {})[evaluation.round] = evaluation
-    verdicts = [_judge_series(series[key], settings, round_number, interval) for key in sorted(series, reverse=True)]
-    verdicts.append(Verdict("incomplete", "no round has been evaluated"))
-    return next((verdict for verdict in verdicts if verdict.state != "incomplete"), verdicts[0])
+        if evaluation.round <= last_round:
+            series.setdefault(evaluation.evaluator_started_at or 0, {})[evaluation.round] = evaluation
+    return [series[key] for key in sorted(series, reverse=True)]
 
 
-def _judge_series(series: dict[int, Evaluation], settings: GateSettings, round_number: int, interval: int) -> Verdict:
-    if missing := list_missing_rounds(series, round_number, interval):
+def _find_gap(series: _Series, settings: GateSettings, last_round: int, interval: int) -> str | None:
+    """Returns what `series` lacks for a verdict, or None."""
+    if missing := list_missing_rounds(series, last_round, interval):
         noun = "round" if len(missing) == 1 else "rounds"
-        return Verdict("incomplete", f"the evaluator has not measured {noun} {', '.join(map(str, missing))}")
-    last, evaluations = series[round_number], list(series.values())
-    if settings.baseline_model not in (None, last.baseline_model):
-        return Verdict(
-            "incomplete", f"the evaluator has not measured gate.baseline_model = {settings.baseline_model!r}"
-        )
-    summary = f"the {last.name} is {last.format_value(last.value)} in round {last.round}"
-    peak = max(_list_running_medians(evaluations, interval), key=lambda evaluation: evaluation.score)
-    # A user's metric has no fixed range and may end near zero, so its margin is a fraction of the larger of its initial
-    # and peak values.
-    scale = max(abs(series[0].value or 0), abs(peak.value or 0)) if last.metrics else 1
-    margin = settings.margin * scale
-    problem = _find_shortfall(last, settings, margin)
-    if _is_worse(last.score, peak.score, margin):
-        problem = f"it was {peak.format_value(peak.value)} in round {peak.round} (gate.margin = {settings.margin:g})"
-    if problem is None:
-        return Verdict("passed", summary)
-    best = find_best_evaluation(evaluations)
-    best_round = None if _find_shortfall(best, settings, margin) else best.round
-    return Verdict("rejected", f"{summary}, but {problem}", best_round)
+        return f"the evaluator has not measured {noun} {', '.join(map(str, missing))}"
+    if settings.baseline_model not in (None, series[last_round].baseline_model):
+        return f"the evaluator has not measured gate.baseline_model = {settings.baseline_model!r}"
+    return None
 
 
-def find_best_evaluation(evaluations: Sequence[Evaluation]) -> Evaluation:
-    """Returns the best evaluation of the newest evaluator. Ties go to the latest round."""
-    return max(evaluations, key=lambda entry: (entry.evaluator_started_at or 0, entry.score, entry.round))
+def _create_verdict(evaluation: Evaluation, problem: str | None, best_round: int | None) -> Verdict:
+    summary = f"the {evaluation.name} is {evaluation.format_value(evaluation.value)} in round {evaluation.round}"
+    return Verdict("rejected", f"{summary}, but {problem}", best_round) if problem else Verdict("passed", summary)
 
 
-def _find_shortfall(evaluation: Evaluation, settings: GateSettings, margin: float) -> str | None:
+def _find_best(series: _Series) -> Evaluation:
+    """Ties go to the latest round."""
+    return max(series.values(), key=lambda evaluation: (evaluation.score, evaluation.round))
+
+
+def _find_peak(series: _Series, interval: int) -> Evaluation:
+    """Returns the evaluation that stands for the run's best stretch."""
+    regular = [evaluation for evaluation in series.values() if evaluation.earlier_role is None]
+    earlier_peaks = [evaluation for evaluation in series.values() if evaluation.earlier_role == "peak"]
+    medians = _list_running_medians(regular or list(series.values()), interval)
+    return max(medians + earlier_peaks, key=lambda evaluation: evaluation.score)
+
+
+def _find_shortfall(evaluation: Evaluation, initial: Evaluation, settings: GateSettings) -> str | None:
     """Returns why the model is below the baseline or the floor, or None if it is not."""
     baseline = evaluation.baseline_accuracy
     if evaluation.value is None:
         return "a model needs a finite value"
-    if settings.baseline_model and _is_worse(evaluation.score, evaluation.compute_score(baseline), margin):
-        return f"gate.baseline_model has {evaluation.format_value(baseline)} (gate.margin = {settings.margin:g})"
+    if settings.baseline_model and _is_worse(evaluation, baseline, settings):
+        return f"gate.baseline_model has {evaluation.format_value(baseline)} ({_describe_margin(evaluation, settings)})"
     if settings.min_accuracy is not None:
         if (accuracy := evaluation.metrics.get("accuracy", evaluation.accuracy)) is None:
             return 'gate.min_accuracy needs a metric named "accuracy"'
@@ -102,16 +141,28 @@ def _find_shortfall(evaluation: Evaluation, settings: GateSettings, margin: floa
     if len(accuracies) < 2:
         return None
     chance, mean = 1 / len(accuracies), statistics.fmean(accuracies)
-    if mean < (floor := chance + min(chance, _MAX_GAIN_OVER_CHANCE)):
+    has_improved = _is_worse(initial, evaluation.value, settings)
+    floor = min(2 * chance, chance + _MAX_GAIN_OVER_CHANCE if has_improved else _MAX_UNIMPROVED_FLOOR)
+    if mean < floor:
         return (
             f"its mean over the classes is {mean:.2%}, guessing gives {chance:.2%}, and without gate.min_accuracy the "
-            f"floor is {floor:.2%}"
+            f"floor is {floor:.2%}{'' if has_improved else ' for a model that has not improved on round 0'}"
         )
     return None
 
 
-def _is_worse(score: float, reference: float, margin: float) -> bool:
-    return reference - score > margin and not math.isclose(reference - score, margin)
+def _is_worse(evaluation: Evaluation, reference_value: float | None, settings: GateSettings) -> bool:
+    """A user's metric has no fixed range, so its `margin` is a fraction of the value that it is compared with."""
+    scale = abs(reference_value or 0) if evaluation.metrics else 1
+    margin = max(settings.margin * scale, settings.absolute_margin)
+    difference = evaluation.compute_score(reference_value) - evaluation.score
+    return difference > margin and not math.isclose(difference, margin)
+
+
+def _describe_margin(evaluation: Evaluation, settings: GateSettings) -> str:
+    has_absolute = evaluation.metrics or settings.absolute_margin
+    absolute = f", gate.absolute_margin = {settings.absolute_margin:g}" if has_absolute else ""
+    return f"gate.margin = {settings.margin:g}{absolute}"
 
 
 def _list_running_medians(evaluations: Sequence[Evaluation], interval: int) -> list[Evaluation]:

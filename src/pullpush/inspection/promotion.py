@@ -8,7 +8,7 @@ from pullpush.config import GateSettings
 from pullpush.errors import ConfigError, RejectedModelError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.evaluation import Evaluation, decode_evaluations, select_evaluations
-from pullpush.inspection.gate import Verdict, find_best_evaluation, get_evaluation_interval, judge_round
+from pullpush.inspection.gate import Verdict, find_ungated_best, get_evaluation_interval, select_model
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.records import Record
 
@@ -29,7 +29,7 @@ class Gate:
         """The current `[gate]` table."""
         return self._client.config.document.gate if self._client.config else self._files.load_gate_settings()
 
-    def _read_gated_evaluations(self, *, has_evaluator: bool = False) -> list[Evaluation] | None:
+    def read_gated_evaluations(self, *, has_evaluator: bool = False) -> list[Evaluation] | None:
         """Returns the evaluations of this run's commits, or None if the gate is not in force."""
         settings = self.settings
         if settings.mode == "off":
@@ -52,16 +52,29 @@ class Gate:
         model_hashes = {record.round: record.commit.model_hash for record in records}
         return select_evaluations(decode_evaluations(self._client.read_evaluation_lines() or []), model_hashes)
 
-    def _judge_round(self, evaluations: Sequence[Evaluation] | None, round_number: int) -> Verdict:
+    def _select_model(
+        self, evaluations: Sequence[Evaluation] | None, last_round: int, *, use_best: bool = False
+    ) -> tuple[int, Verdict]:
         settings = self.settings
         if evaluations is None:
-            return Verdict("unchecked", 'gate.mode is "off"' if settings.mode == "off" else "the run has no evaluator")
+            reason = 'gate.mode is "off"' if settings.mode == "off" else "the run has no evaluator"
+            return self._find_ungated_best_round() if use_best else last_round, Verdict("unchecked", reason)
         interval = get_evaluation_interval(self._client.get_manifest().settings["run.rounds"])
-        return judge_round(evaluations, settings, round_number, interval)
+        return select_model(evaluations, settings, last_round, interval, use_best=use_best)
+
+    def _find_ungated_best_round(self) -> int:
+        hashes = {record.round: record.commit.model_hash for record in self._client.get_committed_records()}
+        decoded = decode_evaluations(self._client.read_evaluation_lines() or [])
+        best = find_ungated_best(
+            [entry for entry in decoded if hashes.get(entry.round) == entry.model_hash], max(hashes)
+        )
+        if best is None or best.value is None:
+            raise ConfigError("--best needs an evaluation with a finite value; run an evaluator, or give --round")
+        return best.round
 
     def read_verdict(self, round_number: int) -> Verdict:
         """Returns the verdict on a round, from the evaluations so far."""
-        return self._judge_round(self._read_gated_evaluations(), round_number)
+        return self._select_model(self.read_gated_evaluations(), round_number)[1]
 
     def wait_for_verdict(
         self, head: Record, poll_evaluator: Callable[[], bool | None] = lambda: None
@@ -74,12 +87,12 @@ class Gate:
         evaluation_count, progressed_at, has_reported = 0, time.monotonic(), False
         while True:
             is_running = poll_evaluator()
-            evaluations = self._read_gated_evaluations(has_evaluator=is_running is not None)
+            evaluations = self.read_gated_evaluations(has_evaluator=is_running is not None)
             rounds = [evaluation.round for evaluation in evaluations or []]
             if len(rounds) != evaluation_count:
                 evaluation_count, progressed_at = len(rounds), time.monotonic()
             round_number = min((number for number in rounds if number >= head.round), default=head.round)
-            verdict = self._judge_round(evaluations, round_number)
+            _, verdict = self._select_model(evaluations, round_number)
             # The caller's evaluator may supersede an earlier evaluator's verdict, and exits by itself after the final
             # round.
             is_pending = verdict.state == "incomplete" or (is_running and head.commit.is_final)
@@ -94,28 +107,23 @@ class Gate:
                 has_reported = True
             time.sleep(_POLL_SECONDS)
 
-    def find_best_round(self) -> int:
-        """Returns the round with the newest evaluator's best result. Raises ConfigError if none is evaluated."""
-        evaluations = self.read_evaluations(self._client.get_committed_records())
-        if not evaluations or (best := find_best_evaluation(evaluations)).value is None:
-            raise ConfigError("--best needs an evaluation with a finite value; run an evaluator, or give --round")
-        return best.round
-
-    def check_export(self) -> int | None:
+    def select_export(self, *, use_best: bool) -> int | None:
         """Returns the round for `export`, or None to leave the default to the client.
 
-        Raises RejectedModelError if the run has finished, and the gate does not accept its model.
+        Raises RejectedModelError unless the gate accepts that round, whatever the state of the run.
         """
         head, is_head = self._client.find_last_committed()
-        if not head.commit.is_final:
-            return head.round if is_head and self._client.config else None  # The final round may commit meanwhile.
-        verdict = self.read_verdict(head.round)
-        if verdict.state == "incomplete" and self._client.config and any(self._client.get_replica_statuses().values()):
-            _, verdict = self.wait_for_verdict(head)
+        last_round = head.round
+        is_incomplete = self.read_verdict(last_round).state == "incomplete"
+        if is_incomplete and self._client.config and any(self._client.get_replica_statuses().values()):
+            last_round, _ = self.wait_for_verdict(head)
+        round_number, verdict = self._select_model(self.read_gated_evaluations(), last_round, use_best=use_best)
         if not verdict.is_accepted:
             best = "" if verdict.best_round is None else f", and `--round {verdict.best_round}` the best round"
-            raise RejectedModelError(f"{describe_rejection(verdict)}; `--round {head.round}` exports it even so{best}")
-        return head.round
+            advice = f"`--round {round_number}` exports it even so{best}"
+            raise RejectedModelError(f"{describe_rejection(verdict)}; {advice}")
+        # The client decides whether the last round of unfinished directories can stand for the run.
+        return round_number if use_best or head.commit.is_final or (is_head and self._client.config) else None
 
 
 def describe_rejection(verdict: Verdict) -> str:

@@ -31,7 +31,8 @@ def write_report(client: Client, files: RunFiles, path: Path, *, overwrite: bool
     statistics = RunStatistics.select_rounds(client.get_committed_records(), client.get_timings(), sites)
     gate, head = Gate(client, files), statistics.records[-1]
     notes = [] if is_head else [f"No replica answered, so the run may have rounds after round {head.round}."]
-    if head.commit.is_final and not (verdict := gate.read_verdict(head.round)).is_accepted:
+    verdict = gate.read_verdict(head.round)
+    if verdict.state == "rejected" or (head.commit.is_final and not verdict.is_accepted):
         notes.append(f"The promotion gate rejects the model: {verdict.reason}.")
     write_durably(path, [render_report(statistics, gate.read_evaluations(statistics.records), notes).encode()])
     return summarize_statistics(statistics)

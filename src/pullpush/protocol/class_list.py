@@ -1,5 +1,6 @@
 """The label index of each class name, which all workers of a run must agree on. See journal/class-lists.md."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import Annotated, NamedTuple
 
@@ -41,3 +42,27 @@ class ClassList(Struct, frozen=True):
     def is_complete(self) -> bool:
         """Whether no entry is omitted."""
         return len(self.entries) == self.count
+
+
+def group_meanings(entries: Iterable[ClassEntry]) -> dict[int | str, list[int | str]]:
+    """Returns the names of each label index, and then the label indices of each name."""
+    names, labels = defaultdict[int | str, list[int | str]](list), defaultdict[int | str, list[int | str]](list)
+    for label, name in entries:
+        names[label].append(name)
+        labels[name].append(label)
+    return {**names, **labels}
+
+
+def describe_meaning(key: int | str, values: Iterable[object]) -> str:
+    """Returns an item of `group_meanings` as a clause."""
+    subject = f"label index {key} is the class" if isinstance(key, int) else f"the class {key!a} has the label index"
+    return f"{subject} {', '.join(map(ascii, list(values)[:4]))}"
+
+
+def find_class_conflict(entries: Iterable[ClassEntry], worker_entries: Iterable[ClassEntry]) -> str | None:
+    """Describes the first label index or name of `entries` to which `worker_entries` gives only other meanings."""
+    expected = group_meanings(worker_entries)
+    for key, values in group_meanings(entries).items():
+        if key in expected and set(values).isdisjoint(expected[key]):
+            return f"{describe_meaning(key, values)}, but for the workers, {describe_meaning(key, expected[key])}"
+    return None

@@ -14,6 +14,7 @@ from pullpush.errors import ConfigError
 from pullpush.files import compute_hash
 from pullpush.protocol.audit import AuditEvent
 from pullpush.protocol.batch_norm import BatchNormState
+from pullpush.protocol.class_list import ClassEntry
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Revocation
@@ -211,6 +212,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Workers whose shard has had no auditor for so long that the run is degraded."""
     metrics: dict[str, MetricSummary] = {}
     """Summaries of the values that the sealed workers passed to `log_metrics`."""
+    classes: tuple[ClassEntry, ...] = ()
+    """The workers' agreed class names that this round's leader has not recorded yet. Evaluators compare with them."""
     manifest: Manifest | None = None
     """Present in round 0."""
     membership: Membership | None = None

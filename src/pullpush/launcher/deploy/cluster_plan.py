@@ -24,6 +24,8 @@ from pullpush.config import (
     AuditorSpec,
     ClusterFile,
     Config,
+    GateMode,
+    GateSettings,
     Name,
     RevokedHost,
     RunSettings,
@@ -180,7 +182,8 @@ class ClusterPlan:
         if revoked:
             print(f"{template}: these revoked hosts get no certificate: {', '.join(revoked)}", file=sys.stderr)
         run = replace(document.run, revoked_workers=None)
-        return replace(document, run=run, revoked=tuple(map(RevokedHost, revoked)))
+        gate = replace(document.gate, mode=_select_gate_mode(template))
+        return replace(document, run=run, gate=gate, revoked=tuple(map(RevokedHost, revoked)))
 
     def _plan_servers(self, host_lists: Sequence[str]) -> tuple[ServerSpec, ...]:
         site_hosts = _parse_host_lists("--servers", host_lists)
@@ -215,6 +218,18 @@ class ClusterPlan:
                     raise ConfigError(f"the template has shard_sizes, but none for {host}; edit a copy of it instead")
                 groups.append(WorkerGroup(host=host, site=site, count=counts.pop()))
         return tuple(groups)
+
+
+def _select_gate_mode(template: Path) -> GateMode:
+    """Returns the template's `gate.mode`. "off" is inherited only if its run began with it, and so is no override."""
+    configs = [Config.load(path) for path in _list_link_paths(template)]
+    if (mode := configs[0].document.gate.mode) != "off":
+        return mode
+    first_modes = (version.document.gate.mode for config in configs for version in read_file_versions(config))
+    mode = next(first_modes, GateSettings().mode)
+    advice = "; pass --set gate.mode=off to turn it off again" if mode != "off" else ""
+    print(f'{template} has the promotion gate off; the new run has gate.mode = "{mode}"{advice}', file=sys.stderr)
+    return mode
 
 
 def _list_link_paths(path: Path) -> list[Path]:

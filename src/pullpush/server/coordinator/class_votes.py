@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator
 
-from pullpush.protocol.class_list import ClassList
+from pullpush.protocol.class_list import ClassEntry, ClassList, describe_meaning, group_meanings
 
 _Claim = tuple[int | str | None, tuple[Hashable, ...]]
 """A label index with its names, a name with its label indices, or None with the digest of a whole list."""
@@ -11,12 +11,7 @@ _Claim = tuple[int | str | None, tuple[Hashable, ...]]
 
 def _list_claims(classes: ClassList) -> Iterator[_Claim]:
     """Yields the label indices in ascending order first, so that a conflict names the first difference."""
-    meanings = defaultdict[int | str, list[Hashable]](list)
-    for label, name in classes.entries:
-        meanings[label].append(name)
-    for label, name in classes.entries:
-        meanings[name].append(label)
-    yield from ((key, tuple(values)) for key, values in meanings.items())
+    yield from ((key, tuple(values)) for key, values in group_meanings(classes.entries).items())
     yield None, (classes.digest,)
 
 
@@ -26,9 +21,8 @@ def _describe_conflict(
     key, values = claim
     if key is None:
         return f"its {classes.count} classes are not exactly those of {opponent_count} other workers"
-    own, other = (", ".join(map(ascii, meaning[:4])) for meaning in (values, other_values))
-    subject = f"label index {key} is the class" if isinstance(key, int) else f"the class {key!a} has the label index"
-    return f"{subject} {own}, but {opponent_count} other workers disagree, most often with {other}"
+    other = ", ".join(map(ascii, other_values[:4]))
+    return f"{describe_meaning(key, values)}, but {opponent_count} other workers disagree, most often with {other}"
 
 
 class ClassVotes:
@@ -41,12 +35,15 @@ class ClassVotes:
         self._lists: dict[int, ClassList] = {}
         self._counts = defaultdict[int | str | None, Counter[tuple[Hashable, ...]]](Counter)
         self._unjudged: set[int] = set()
+        self.version = 0
+        """Grows with each added list."""
 
     def add_list(self, worker: int, classes: ClassList) -> None:
         """Replaces the worker's vote."""
         self.remove_list(worker)
         self._lists[worker] = classes
         self._unjudged.add(worker)
+        self.version += 1
         for key, values in _list_claims(classes):
             self._counts[key][values] += 1
 
@@ -60,6 +57,15 @@ class ClassVotes:
                     del self._counts[key][values]
                 if not self._counts[key]:
                     del self._counts[key]
+
+    def list_agreed_entries(self, byzantine_count: int) -> set[ClassEntry]:
+        """Returns the entries that more than f workers, and most of those with that label index, have declared."""
+        entries: set[ClassEntry] = set()
+        for key, counts in self._counts.items():
+            names, count = counts.most_common(1)[0]
+            if isinstance(key, int) and count > max(byzantine_count, counts.total() / 2):
+                entries.update(ClassEntry(key, str(name)) for name in names)
+        return entries
 
     def judge_new_list(self, worker: int, byzantine_count: int) -> str | None:
         """Describes the first claim of `worker` that more than f workers, and at least half of the voters, contradict.

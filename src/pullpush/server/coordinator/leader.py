@@ -11,6 +11,7 @@ import msgspec
 
 from pullpush.concurrency import race, start_task
 from pullpush.errors import RunFailedError
+from pullpush.protocol.class_list import ClassEntry
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import PrepareReply, RunFailure, RunStatus
 from pullpush.protocol.records import Record, RoundTimings
@@ -19,6 +20,7 @@ from pullpush.protocol.roster import sort_revocations
 from pullpush.protocol.roster_changes import get_roster
 from pullpush.server.commit_log.interface import DeposedError
 from pullpush.server.coordinator.attempt import Attempt, create_attempt_id
+from pullpush.server.coordinator.class_votes import ClassVotes
 from pullpush.server.coordinator.collector import Announcer, Collector
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.failure import store_failure
@@ -45,6 +47,7 @@ class Leader:
         failure: RunFailure | None,
         subscribed: Set[int],
         announce_to_workers: Announcer,
+        class_votes: ClassVotes,
     ) -> None:
         self.term = term
         self.collector = Collector(term, subscribed, announce_to_workers)
@@ -54,6 +57,9 @@ class Leader:
         self._is_failure_cleared = asyncio.Event()
         if failure and not failure.is_cleared:
             self.collector.failure = failure.reason
+        self._class_votes = class_votes
+        self._recorded_classes: set[ClassEntry] = set()
+        self._recorded_vote_version = 0
         self._pacer = Pacer()
         self._round_seconds: deque[float] = deque(maxlen=9)
         self._timing_tasks: set[asyncio.Task[None]] = set()
@@ -203,7 +209,17 @@ class Leader:
             membership=membership,
             previous_replicas=() if membership.replicas == run.membership.replicas else run.membership.replicas,
             generation=run.generation,
+            classes=self._take_new_classes(),
         )
+
+    def _take_new_classes(self) -> tuple[ClassEntry, ...]:
+        votes = self._class_votes
+        if votes.version == self._recorded_vote_version:
+            return ()
+        entries = votes.list_agreed_entries(self.term.config.byzantine_count) - self._recorded_classes
+        self._recorded_classes |= entries
+        self._recorded_vote_version = votes.version
+        return tuple(sorted(entries))
 
     def _create_timings(self, attempt: Attempt, record: Record, weighed_at: float, prepared_at: float) -> RoundTimings:
         return RoundTimings(

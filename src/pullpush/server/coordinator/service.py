@@ -196,7 +196,9 @@ class Coordinator(Service):
             await self._membership_requests.apply_own_file(term)
             failure = await recover_failure(term, view)
             subscriptions = self._subscriptions
-            self._leader = Leader(term, view, failure, subscriptions.connected, subscriptions.send_announcement)
+            self._leader = Leader(
+                term, view, failure, subscriptions.connected, subscriptions.send_announcement, subscriptions.class_votes
+            )
             await race(self._leader.run(), ServerWatch(term, self._leader.collector, self._eligibility).run())
         finally:
             term.end()

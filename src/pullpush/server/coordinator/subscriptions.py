@@ -39,7 +39,7 @@ class Subscriptions:
         self._hosts: dict[int, str] = {}
         self.connected = self._superseded.keys()
         """A live view of the subscribed workers."""
-        self._class_votes = ClassVotes()
+        self.class_votes = ClassVotes()
         self._outdated: dict[int, asyncio.Event] = {}
         """An event for each subscribed worker, which is set while the worker lacks the current announcement."""
         self._due_workers: set[int] = set()
@@ -88,7 +88,7 @@ class Subscriptions:
                 code = DUPLICATE_CLOSE_CODE if self._get_leader() else WSCloseCode.OK
             previous.set_result(_CloseFrame(code, call.request.remote or ""))
         superseded = self._superseded[worker] = asyncio.Future()
-        self._class_votes.remove_list(worker)
+        self.class_votes.remove_list(worker)
         self._hosts[worker] = host
         is_outdated = self._outdated[worker] = asyncio.Event()
         self._notify_leader()
@@ -102,7 +102,7 @@ class Subscriptions:
         finally:
             if self._superseded.get(worker) is superseded:
                 del self._superseded[worker], self._outdated[worker]
-                self._class_votes.remove_list(worker)
+                self.class_votes.remove_list(worker)
                 self._notify_leader()
         frame = superseded.result() if superseded.done() else _CloseFrame()
         await websocket.close(code=frame.code, message=frame.reason.encode())
@@ -140,7 +140,7 @@ class Subscriptions:
             if leader and announcement and leader.term.run.head.round != granted_round:
                 if granted_round is not None:
                     budget.grant_round()
-                    if conflict := self._class_votes.judge_new_list(worker, leader.term.config.byzantine_count):
+                    if conflict := self.class_votes.judge_new_list(worker, leader.term.config.byzantine_count):
                         announcement = msgspec.structs.replace(announcement, class_conflict=conflict)
                 granted_round = leader.term.run.head.round
             await websocket.send_bytes(encode_announcement(announcement, sent_announcement))
@@ -155,7 +155,7 @@ class Subscriptions:
                 break
             if report.kind == "classes":
                 if report.classes:
-                    self._class_votes.add_list(worker, report.classes)
+                    self.class_votes.add_list(worker, report.classes)
             elif leader := self._get_leader():
                 leader.collector.add_worker_report(worker, report)
         return None
