@@ -35,6 +35,7 @@ from pullpush.protocol.roster import Roster
 from pullpush.revocation_files import record_revocations
 from pullpush.storage.archive import (
     check_archive_end,
+    check_archived_cluster_file,
     check_archived_evaluations,
     declare_archive_end,
     is_replica_directory,
@@ -234,6 +235,7 @@ class Client:
             )
         if not self.config:
             (check_archive_end if last_round is None else declare_archive_end)(self._reader.stores[0], records[-1])
+            check_archived_cluster_file(self._reader.stores[0])
             check_archived_evaluations(self._reader.stores[0])
         else:
             self.check_copies()
@@ -241,7 +243,8 @@ class Client:
     def check_copies(self) -> None:
         """Waits until a majority of the replicas stores every round. A new replica votes before it has them all.
 
-        Raises UnavailableError after `timeout_seconds`, and IntegrityError at once if some round is on no replica.
+        Raises UnavailableError after `timeout_seconds`, and IntegrityError at once if some round is on no replica,
+        or was deleted from the replicas and is missing or truncated in their archive.
         """
         if self.config:
             check_copies(self._reader, self._models.get_state().slicing)
@@ -268,7 +271,8 @@ class Client:
         """Copies the run to a directory or a URL, or extends and repairs an earlier copy. Returns the last record.
 
         With `follow`, it waits through outages and copies each later round. It then calls `wait_for_evaluations` with
-        the final record before the last copy, or raises RunFailedError once a failed run is copied.
+        the final record before the last copy, or raises RunFailedError or OverdueError once a run that has ended early
+        is copied.
 
         With `keep_rounds`, the replicas delete the rounds that are verified in the archive, except at least the last
         `keep_rounds`. Set it to bound their disk use. It is off by default since the archive then holds the only copy:

@@ -2,17 +2,23 @@
 
 from __future__ import annotations
 
+import contextlib
+import logging
 from typing import TYPE_CHECKING
 
 from pullpush.client.reader import RunReader
-from pullpush.errors import UnavailableError
+from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.protocol.replica_view import ReplicaSets
+from pullpush.protocol.retention import Retention
 from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds
-from pullpush.storage.retention import merge_retentions, read_retention
+from pullpush.storage.remote_store import RemoteStore
+from pullpush.storage.retention import merge_retentions, open_archive, read_retention
 from pullpush.storage.sources import NoIntactCopyError
 
 if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
+
+_logger = logging.getLogger(__name__)
 
 
 def check_copies(reader: RunReader, slicing: Slicing) -> None:
@@ -20,7 +26,8 @@ def check_copies(reader: RunReader, slicing: Slicing) -> None:
     head, _ = reader.find_last_committed()
     if reader.is_reading_directories:
         assert reader.config is not None
-        deleted = merge_retentions(map(read_retention, reader.stores)).list_rounds()
+        retention = merge_retentions(map(read_retention, reader.stores))
+        deleted = retention.list_rounds()
         held = {  # The snapshot of either of the last two rounds may be pending, and can be replayed.
             store.directory.name: HeldRounds(
                 store.find_last_round(), store.find_missing_rounds(slicing, store.find_last_round() - 2) - deleted
@@ -33,14 +40,38 @@ def check_copies(reader: RunReader, slicing: Slicing) -> None:
                 f"only a minority of the replicas' directories has {describe_rounds(rounds)}; start the servers, "
                 "which then copy the files, or use `pullpush archive`"
             )
-        return
+        return _check_archived_rounds(reader, slicing, retention)
 
-    async def check_replicas() -> None:
+    async def check_replicas() -> Retention:
         view = await reader.replicas.read_view()
         copies = RoundCopies.from_view(view)
         if problem := copies.describe_problem():
             raise (NoIntactCopyError if copies.find_lost_rounds() else UnavailableError)(problem)
         if not view.has_majority(lambda status: status.head_round >= head.round):
             raise UnavailableError(f"no majority of the replicas is up to date: {view.describe_unready()}")
+        return merge_retentions(status.retention for status in view.valid.values())
 
-    reader.run_read(lambda _: check_replicas(), refresh=False)
+    _check_archived_rounds(reader, slicing, reader.run_read(lambda _: check_replicas(), refresh=False))
+
+
+def _check_archived_rounds(reader: RunReader, slicing: Slicing, retention: Retention) -> None:
+    """Raises IntegrityError if the archive lacks a deleted round. Only logs an archive that this host cannot read."""
+    if not (rounds := retention.list_rounds()):
+        return
+    records = reader.get_records(0, max(rounds))
+    try:
+        with contextlib.ExitStack() as stack:
+            store = open_archive(retention.archive)
+            if isinstance(store, RemoteStore):
+                stack.callback(store.close)
+            if store.find_record(0) not in (None, records[0]):
+                raise ConfigError("it holds another run")
+            lost_rounds = store.find_truncated_rounds(slicing, [records[number].commit for number in rounds])
+    except (ConfigError, UnavailableError, OSError) as error:
+        _logger.warning("The archive %s, which has the deleted rounds, is not checked: %s", retention.archive, error)
+        return
+    if lost_rounds:
+        raise IntegrityError(
+            f"the archive {retention.archive} has lost the only copy of {describe_rounds(lost_rounds)}; restore the "
+            "files in its `rounds` directory"
+        )

@@ -9,13 +9,15 @@ from typing import TYPE_CHECKING
 from pullpush.client.operations import call_leader
 from pullpush.client.reader import RunReader
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
-from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.files import check_pinned_paths
 from pullpush.protocol import routes
 from pullpush.protocol.records import Record
-from pullpush.protocol.retention import Retention
+from pullpush.protocol.retention import NO_RETENTION, Retention
 from pullpush.protocol.round_copies import list_ranges
-from pullpush.storage.archive import is_replica_directory
+from pullpush.storage.archive_writer import is_round_intact
 from pullpush.storage.remote_store import RemoteStore
+from pullpush.storage.retention import merge_retentions
 from pullpush.storage.store import Store
 
 if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
@@ -35,10 +37,10 @@ class RoundDeleter:
     """Verifies an archive from round 0 on, as `verify` does, and tells the replicas which rounds to delete."""
 
     def __init__(self, reader: RunReader, store: Store, kept_round_count: int) -> None:
-        if is_replica_directory(store):
-            raise ConfigError(f"{store.location} is a replica's directory, so it cannot hold the deleted rounds")
         self._reader = reader
         self._store = store
+        # A link such as `latest` may later name another run's archive.
+        self._archive = store.location if isinstance(store, RemoteStore) else str(store.directory.resolve())
         self._kept_round_count = kept_round_count
         self._verified_round = 0
         self._sent: Retention | None = None
@@ -60,6 +62,16 @@ class RoundDeleter:
             head_round, auditable_rounds = min(head_round, status.head.round), status.audits.auditable_rounds
         first_kept_round = slicing.get_snapshot_round(max(head_round + 1 - self._kept_round_count, 0))
         last_round = min(slicing.get_deletion_limit(head_round), first_kept_round)
+        # This archive replaces an earlier one only if it is verified as far, since it must have all deleted rounds.
+        view = self._reader.run_coroutine(self._reader.replicas.read_view())
+        known = merge_retentions(status.retention for status in view.valid.values())
+        if known.verified.round >= len(records) or records[known.verified.round].commit.id != known.verified:
+            known = NO_RETENTION
+        deleted_rounds = list_deletable_rounds(slicing, last_round, auditable_rounds)
+        for number in sorted(deleted_rounds.difference(known.list_rounds())):
+            if number <= self._verified_round and not is_round_intact(self._store, slicing, records[number]):
+                raise IntegrityError(f"round {number} in {self._store.location} was damaged after its verification")
+        last_round = max(last_round, known.verified.round)
         if last_round > self._verified_round:
             rounds = range(self._verified_round, last_round + 1)
             if self._store.read_records(rounds) != list(records[rounds.start : rounds.stop]):
@@ -67,9 +79,13 @@ class RoundDeleter:
             run_read, verified = self._reader.run_read, records[: rounds.stop]
             deque(verify_rounds(run_read, slicing, verified, [self._store], is_archive=True, first=rounds.start), 0)
             self._verified_round = last_round
-        archive = self._store.location if isinstance(self._store, RemoteStore) else self._store.directory.absolute()
-        ranges = list_ranges(list_deletable_rounds(slicing, last_round, auditable_rounds))
-        if ranges and (retention := Retention(records[last_round].commit.id, str(archive), ranges)) != self._sent:
+        ranges = list_ranges(deleted_rounds | known.list_rounds())
+        move_count = known.move_count + (known.archive not in ("", self._archive))
+        if (
+            ranges
+            and (retention := Retention(records[last_round].commit.id, self._archive, ranges, move_count)) != self._sent
+        ):
+            check_pinned_paths()
             self._reader.run_coroutine(self._send_retention(retention))
             self._sent = retention
 

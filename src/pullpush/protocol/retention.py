@@ -14,6 +14,8 @@ class Retention(Struct, frozen=True):
     """The archive's absolute path, or its URL without secrets."""
     deleted_rounds: tuple[tuple[int, int], ...] = ()
     """The first and the last round of each range."""
+    move_count: int = 0
+    """How often `archive` has changed. Of two archives with the same `verified` round, the higher count is in force."""
 
     def __contains__(self, round_number: int) -> bool:
         return any(first <= round_number <= last for first, last in self.deleted_rounds)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import fnmatch
 import tempfile
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -13,7 +13,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.config import CLUSTER_FILE_NAME
-from pullpush.errors import ConfigError, IntegrityError
+from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.protocol.records import Commit, Record
 from pullpush.revocation_files import EARLIER_VERSION_PATTERNS
 from pullpush.storage.archive import EVALUATIONS_FILE_NAME, INDEX_FILE_NAME
@@ -33,18 +33,34 @@ class RemoteStore(Store):
     """Reads and writes the rounds' files at the URL. `directory` is a temporary copy of the small files beside them."""
 
     def __init__(self, remote: RemoteLocation) -> None:
-        names = remote.list_names()
-        if remote.is_file():
-            raise ConfigError(f"{remote} is a file, and an archive is a directory")
         self._remote = remote
         self._temporary_directory = tempfile.TemporaryDirectory(prefix="pullpush-")
         super().__init__(Path(self._temporary_directory.name))
         self.location = str(remote)
         self.rounds_directory.mkdir()
         self._published: dict[str, bytes] = {}
-        for name in names:
-            is_mirrored = any(fnmatch.fnmatchcase(name, pattern) for pattern in _MIRRORED_PATTERNS)
-            if is_mirrored and (content := remote.read_file(name)) is not None:
+        self._round_sizes: dict[str, int | None] = {}
+        """The sizes of the rounds' files in the last listing, and of those that were written since."""
+        try:
+            sizes = remote.list_sizes()
+            if self.rounds_directory.name not in sizes and INDEX_FILE_NAME not in sizes and remote.is_file():
+                raise ConfigError(f"{remote} is a file, and an archive is a directory")
+            self._download_files(sizes)
+        except BaseException:
+            self.close()
+            raise
+
+    def refresh_files(self) -> None:
+        self._download_files(self._remote.list_sizes())
+
+    def _download_files(self, sizes: Mapping[str, int | None]) -> None:
+        self._published.clear()
+        for path in filter(Path.is_file, list(self.directory.iterdir())):
+            path.unlink()
+        for name, size in sizes.items():
+            if any(fnmatch.fnmatchcase(name, pattern) for pattern in _MIRRORED_PATTERNS):
+                if (content := self._remote.read_file(name, size)) is None:
+                    raise UnavailableError(f"{self.location} lists {name}, and does not return it")
                 (self.directory / name).write_bytes(content)
                 self._published[name] = content
 
@@ -59,17 +75,27 @@ class RemoteStore(Store):
                 self._published[path.name] = content
 
     def list_round_files(self) -> list[str]:
-        return self._remote.list_names(self.rounds_directory.name)
+        return list(self.list_round_sizes())
+
+    def list_round_sizes(self) -> dict[str, int | None]:
+        self._round_sizes = sizes = self._remote.list_sizes(self.rounds_directory.name)
+        return sizes.copy()
 
     def _read_file(self, path: Path, offset: int = 0, size: int = -1) -> Bytes:
         """Downloads the whole file, since some services refuse a range past the end of a truncated one."""
-        if (content := self._remote.read_file(path.relative_to(self.directory).as_posix())) is None:
+        name = path.relative_to(self.directory).as_posix()
+        expected_size = self._round_sizes.get(path.name, 0 if path.suffix == ".record" else None)
+        if (content := self._remote.read_file(name, expected_size)) is None:
+            # A gateway without a backend also answers "not found", so only a listing proves that a known file is gone.
+            if path.name in self._round_sizes and path.name in self.list_round_sizes():
+                raise UnavailableError(f"{self.location} lists {name}, and does not return it")
             raise IntegrityError(f"{self.describe_path(path)} is missing")
         return np.frombuffer(content[offset : offset + size if size >= 0 else None], np.uint8).copy()
 
     def _write_file(self, path: Path, pieces: Sequence[Bytes | bytes]) -> None:
         content = b"".join(np.frombuffer(piece, np.uint8).data for piece in pieces)
         self._remote.write_file(content, path.relative_to(self.directory).as_posix())
+        self._round_sizes[path.name] = len(content)
 
     def read_records(self, rounds: Iterable[int]) -> list[Record]:
         with ThreadPoolExecutor(THREAD_COUNT) as pool:

@@ -34,7 +34,7 @@ _Result = TypeVar("_Result")
 def merge_retentions(retentions: Iterable[Retention]) -> Retention:
     """Returns the union of retentions of one history. The longest archive has the rounds of all."""
     distinct = {NO_RETENTION, *retentions}
-    newest = max(distinct, key=lambda retention: (retention.verified, retention.archive))
+    newest = max(distinct, key=lambda retention: (retention.verified, retention.move_count, retention.archive))
     rounds = set[int]().union(*(retention.list_rounds() for retention in distinct))
     return msgspec.structs.replace(newest, deleted_rounds=list_ranges(rounds))
 
@@ -94,10 +94,13 @@ class DeletedRounds:
         self.used_archive = retention.archive
         try:
             if retention.archive not in self._stores:
-                store = await asyncio.to_thread(_open_archive, retention.archive)
+                store = await asyncio.to_thread(open_archive, retention.archive)
                 self._stores.setdefault(retention.archive, store)
             return await read(DirectorySource([self._stores[retention.archive]]))
         except (ConfigError, IntegrityError, UnavailableError) as error:
+            self.retention = merge_retentions([self.retention, *await self._read_retentions()])
+            if self.retention.archive != retention.archive:
+                return await self.read_round(commit, source, read)
             raise type(error)(
                 f"{retention.describe_round(commit.round)}, which this host cannot read ({error}); give that archive "
                 "in place of the run"
@@ -110,7 +113,8 @@ class DeletedRounds:
                 store.close()
 
 
-def _open_archive(archive: str) -> Store:
+def open_archive(archive: str) -> Store:
+    """Returns the store of `Retention.archive`. Raises ConfigError or UnavailableError if this host cannot read it."""
     location = parse_location(archive)
     store = Store(location) if isinstance(location, Path) else RemoteStore(location)
     if store.find_last_round() < 0:

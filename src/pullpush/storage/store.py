@@ -41,7 +41,7 @@ class Store:
         """Creates the directory if it is missing, and removes half-written files."""
         files.check_pinned_paths()
         files.create_directory(self.rounds_directory)
-        for path in self.rounds_directory.glob(f"*{files.TEMPORARY_SUFFIX}"):
+        for path in self.rounds_directory.glob(f"{'[0-9]' * 8}.*{files.TEMPORARY_SUFFIX}"):
             path.unlink()
         files.sync_directory(self.rounds_directory)
 
@@ -55,6 +55,9 @@ class Store:
 
     def publish_files(self) -> None:
         """Uploads the files that other code wrote to `directory`. Does nothing for a local store."""
+
+    def refresh_files(self) -> None:
+        """Downloads the files of `directory` again. Does nothing for a local store."""
 
     def _read_file(self, path: Path, offset: int = 0, size: int = -1) -> Bytes:
         if self._bypass_page_cache:
@@ -73,6 +76,21 @@ class Store:
             return os.listdir(self.rounds_directory)
         except (FileNotFoundError, NotADirectoryError):
             return []
+
+    def list_round_sizes(self) -> dict[str, int | None]:
+        """Returns the size in bytes of each of the rounds' files by name, or None if the store does not list sizes."""
+        sizes: dict[str, int | None] = {}
+        for name in self.list_round_files():
+            with contextlib.suppress(FileNotFoundError):
+                sizes[name] = os.stat(f"{self.rounds_directory}/{name}").st_size
+        return sizes
+
+    def find_truncated_rounds(self, slicing: Slicing, commits: Iterable[Commit]) -> set[int]:
+        """Returns the rounds of `commits` whose aggregate is missing or has the wrong size. It reads no content."""
+        sizes = self.list_round_sizes()
+        valid_sizes = sum(map(slicing.get_aggregate_size, slicing.indices)), None
+        names = {commit.round: f"{commit.round:08}.{commit.attempt}.aggregate" for commit in commits if commit.round}
+        return {number for number, name in names.items() if sizes.get(name, -1) not in valid_sizes}
 
     def find_last_round(self) -> int:
         """Returns the highest round with a record file, or -1."""
