@@ -20,7 +20,7 @@ The disks are rented, and a night is 73 GB. `archive` wrote only to a directory,
 - **An outage is no damage.** `DirectorySource` reported every failed read as an `IntegrityError`, which is right only for a disk.
 - **`file://` is a local path**, since fsspec does not fsync. `memory://` and chains are refused: `verify` would pass on a cache.
 - **`--initial-model` downloads to a path that depends only on the URL.** A repeated `run` compares that path and its hash, so resumption needed no change.
-- **Parents are created only after a write has failed.** s3fs checks the bucket in `makedirs`, for which an upload-only user has no permission.
+- **No parent is created.** At first a failed write called `makedirs`, which [created a mistyped bucket](bugs/loss-1015-url-names-another-location.md).
 
 ## Overlapping the rounds
 

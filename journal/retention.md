@@ -47,4 +47,4 @@ Passing a refusal through the aggregators' caches would need three processes to 
 
 - A replica that returns with an old disk and a damaged file that the others have deleted cannot rebuild its head. It names the archive, and waits for the operator. Servers never read the archive, since they lack its credentials.
 - A joiner or an empty replica must download a snapshot within the kept rounds. On a link that slow, raise `--keep-rounds`.
-- The archive is verified once. A lifecycle rule that removes an object later is found by the next pass, which then fails if the replicas have deleted that round.
+- A round that the archive loses after its deletion is gone. [The follower and `wait` report it](bugs/loss-1014-lost-round-is-not-reported.md).
