@@ -151,3 +151,31 @@ def test_last_checkpoint_has_the_final_model_although_an_earlier_one_is_the_best
     with start_cluster(tmp_path / "run", module := Worsening(), rounds=3, local_steps=4) as cluster:
         fit(module, tmp_path, cluster.config.path, checkpointer, val_check_interval=0.5)
         torch.testing.assert_close(dict(torch.load(tmp_path / "last.ckpt")["state_dict"]), read_state_dict(cluster))
+
+
+def test_change_of_the_dataset_at_the_start_of_an_epoch_reaches_the_loader_process(tmp_path):
+    """WRONG-1054"""
+    inputs, labels = create_samples(0, 80)
+    dataset = TensorDataset(inputs, labels)
+
+    class Curriculum(Classifier):
+        def on_train_epoch_start(self):
+            dataset.tensors = torch.full_like(inputs, self.current_epoch), labels
+
+    with start_cluster(tmp_path / "run", module := Curriculum(), rounds=3, local_steps=1) as cluster:
+        fit(module, tmp_path, cluster.config.path, loader=DataLoader(dataset, 2, num_workers=1))
+    assert [batch[3] / inputs[:2].numel() for batch in module.batches] == [0, 0, 1, 1, 2, 2]
+
+
+def test_hook_that_ends_an_epoch_early_is_refused(tmp_path):
+    """WRONG-1057"""
+
+    class Limited(Classifier):
+        def on_train_batch_start(self, batch, batch_index):
+            return -1 if batch_index == 2 else None
+
+    with (
+        start_cluster(tmp_path / "run", module := Limited(), rounds=3, local_steps=2) as cluster,
+        pytest.raises(ConfigError, match="left epoch 0 before its last batch"),
+    ):
+        fit(module, tmp_path, cluster.config.path)

@@ -3,6 +3,7 @@
 import pytest
 import safetensors.torch
 import torch
+import transformers
 from torch import nn
 from transformers import EarlyStoppingCallback, Trainer, TrainingArguments
 
@@ -81,3 +82,30 @@ def test_what_follows_one_workers_metric_is_refused_before_a_step(tmp_path):
             with pytest.raises(ConfigError, match=message):
                 train(model := Classifier(), tmp_path, cluster.config.path, *callbacks, **options)
             assert not model.batches
+
+
+def test_change_of_the_dataset_at_the_start_of_an_epoch_reaches_the_loader_process(tmp_path):
+    """WRONG-1054"""
+
+    class Curriculum(transformers.TrainerCallback):
+        def on_epoch_begin(self, args, state, control, train_dataloader, **objects):
+            for sample in train_dataloader.dataset:
+                sample["inputs"] = torch.full_like(sample["inputs"], state.epoch)
+
+    with start_cluster(tmp_path / "run", model := Classifier(), rounds=3, local_steps=1) as cluster:
+        train(model, tmp_path, cluster.config.path, Curriculum(), dataloader_num_workers=1)
+    assert [batch[2] / model.batches[2][2] for batch in model.batches] == [0, 0, 1, 1, 2, 2]
+
+
+def test_callback_that_ends_an_epoch_early_is_refused(tmp_path):
+    """WRONG-1057"""
+
+    class Limit(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **objects):
+            control.should_epoch_stop = True
+
+    with (
+        start_cluster(tmp_path / "run", model := Classifier(), rounds=3, local_steps=2) as cluster,
+        pytest.raises(ConfigError, match="a callback set should_epoch_stop"),
+    ):
+        train(model, tmp_path, cluster.config.path, Limit())

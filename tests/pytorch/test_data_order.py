@@ -196,6 +196,13 @@ class EndlessSampler:
         return itertools.cycle(VALUES)
 
 
+class SizedEndlessSampler(EndlessSampler):
+    """HANG-1051"""
+
+    def __len__(self):
+        return 70
+
+
 class OverstatedSampler(UnsizedSampler):
     def __len__(self):
         return 10**9
@@ -209,6 +216,7 @@ class OverstatedSampler(UnsizedSampler):
         lambda **options: DataLoader(VALUES, 10, sampler=VALUES, **options),
         lambda **options: DataLoader(VALUES, 10, sampler=UnsizedSampler(), **options),
         lambda **options: DataLoader(VALUES, 10, sampler=EndlessSampler(), **options),
+        lambda **options: DataLoader(VALUES, 10, sampler=SizedEndlessSampler(), **options),
         lambda **options: DataLoader(VALUES, 10, sampler=OverstatedSampler(), **options),
     ],
 )

@@ -19,6 +19,8 @@ from harness.torch_training import (
 )
 from pullpush import ConfigError, Worker
 from pullpush.auditor.self_test import check_replay
+from pullpush.worker.torch.run_length import RunLength
+from pullpush.worker.torch.unfreezing import Unfreezing
 
 
 def create_model():
@@ -98,6 +100,25 @@ def test_options_that_cannot_work_are_refused(create_options, message):
     optimizers = [torch.optim.SGD(layer.parameters()) for layer in model]
     with pytest.raises(ConfigError, match=message):
         Worker(model, optimizers, **create_options(model, optimizers[0]))
+
+
+def test_more_epochs_than_rounds_are_refused(tmp_path):
+    """WRONG-1057"""
+    model = create_model()
+    with pytest.raises(ConfigError, match=r"has 5 epochs .* run\.rounds is 4"):
+        Worker(model, torch.optim.SGD(model.parameters()), create_config(tmp_path, rounds=4).path, epochs=5, index=0)
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_innermost_module_decides_when_a_parameter_is_unfrozen(direction):
+    """WRONG-1057"""
+    model = create_model()
+    starts = dict([(model[1], 1), (model, 3)][::direction])
+    Unfreezing(starts, model.parameters(), RunLength(4, 1)).begin_round(1)
+    assert [layer.weight.requires_grad for layer in model] == [False, True]
+    model[1].weight = model[0].weight
+    with pytest.raises(ConfigError, match="the Linear at 1 and the Linear at 2 share a parameter"):
+        Unfreezing({model[0]: 1, model[1]: 2}, model.parameters(), RunLength(4, 1))
 
 
 def test_loop_that_ignores_the_batches_of_an_epoch_is_refused():

@@ -7,6 +7,8 @@ from os import PathLike
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import LOOPBACK_HOST, ClusterFile, Config, Role, RunSettings, ServerSpec, WorkerGroup
 from pullpush.protocol.layout import Array, TensorSpec
@@ -50,6 +52,14 @@ def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Confi
     return Config(document, Path("no cluster file"))
 
 
+def fit_rounds_to_epochs(config: Config, epochs: int | None) -> Config:
+    """Returns the settings for training alone, with the same steps in more rounds if each epoch needs one."""
+    if not isinstance(epochs, int) or epochs <= config.run.rounds:
+        return config
+    run = replace(config.run, rounds=epochs, local_steps=max(config.run.total_steps // epochs, 1))
+    return Config(replace(config.document, run=run), config.path)
+
+
 def announce_training_alone(length: str) -> None:
     """Prints that the script trains alone. `length` is a phrase such as "for 20 rounds"."""
     print(
@@ -62,8 +72,8 @@ def announce_training_alone(length: str) -> None:
 class AloneWorker(ArrayWorker):
     """A worker without servers. Each round continues from the local model, as ordinary training does."""
 
-    def __init__(self, tensors: Mapping[str, Array], specs: tuple[TensorSpec, ...]) -> None:
-        self.config, self.index, self.seed = load_worker_config(), 0, 0
+    def __init__(self, tensors: Mapping[str, Array], config: Config, specs: tuple[TensorSpec, ...]) -> None:
+        self.config, self.index, self.seed = config, 0, 0
         manifest = Manifest(
             format_version=FORMAT_VERSION,
             run_id="",
@@ -82,7 +92,7 @@ class AloneWorker(ArrayWorker):
             self.arrays.channel_values,
         )
         self._round_count = 0
-        announce_training_alone(f"for {_RUN.rounds} rounds of {_RUN.local_steps} steps")
+        announce_training_alone(f"for {config.run.rounds} rounds of {config.run.local_steps} steps")
 
     @property
     def verified_commit(self) -> Commit:
@@ -97,13 +107,13 @@ class AloneWorker(ArrayWorker):
 
     def wait_for_round(self) -> Round | None:
         """Returns the next round, or None after the last."""
-        count = self._round_count
-        is_last = count + 1 == _RUN.rounds
-        return Round(count + 1, count, "", _RUN.local_steps, 0.0, is_last=is_last) if count < _RUN.rounds else None
+        count, run = self._round_count, self.config.run
+        is_last = count + 1 == run.rounds
+        return Round(count + 1, count, "", run.local_steps, 0.0, is_last=is_last) if count < run.rounds else None
 
     def is_round_over(self, step_count: int) -> bool:
         """Returns whether the round has had all its local steps."""
-        return step_count >= _RUN.local_steps
+        return step_count >= self.config.run.local_steps
 
     def finish_round(self, *arguments: Any, **options: Any) -> Outcome:
         """Commits the local model, in memory only."""

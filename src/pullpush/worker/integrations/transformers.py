@@ -94,7 +94,13 @@ class TrainerCallback(transformers.TrainerCallback):
         """Synchronizes. After the run, the trainer evaluates, saves and stops as it does at `max_steps`."""
         if not (worker := self.worker):
             return
-        control.should_epoch_stop = not worker.prepare_batch()
+        has_batch = worker.prepare_batch()
+        if has_batch and control.should_epoch_stop:
+            raise ConfigError(
+                "a callback set should_epoch_stop, but the run's rounds decide an epoch's length for all workers; "
+                "remove that limit, and set run.rounds and run.local_steps instead"
+            )
+        control.should_epoch_stop = not has_batch
         progress = worker.round.schedule_round / worker.config.run.rounds if worker.round else 1
         state.epoch = progress * self._epoch_count
         if worker.round is None:

@@ -13,8 +13,9 @@ import torch
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from pullpush.errors import ConfigError
+from pullpush.worker.torch.loader_contents import OwnGenerators
 from pullpush.worker.torch.seeded_loader import BatchKey, SeededLoader
-from pullpush.worker.torch.seeding import Purpose, Seeds, list_own_generators
+from pullpush.worker.torch.seeding import Purpose, Seeds
 
 Batch = TypeVar("Batch")
 _Item = TypeVar("_Item", covariant=True)
@@ -30,6 +31,8 @@ class Indexable(Protocol[_Item]):
 
 Loader = Iterable[Batch] | Indexable[Batch] | Callable[[int], Iterable[Batch]]
 
+UNKNOWN_EPOCH = -1
+
 
 @dataclass
 class Cursor:
@@ -39,7 +42,8 @@ class Cursor:
     """The round in which the worker started."""
     position: int
     """The batches since the start of the run. A restarted worker counts every committed round as a full round."""
-    epoch: int = 0
+    epoch: int = UNKNOWN_EPOCH
+    """Unknown until the first batch, since the script may change the loader's length before it."""
     offset: int = 0
     """The batches since the start of `epoch`."""
     epoch_shift: int = 0
@@ -56,11 +60,14 @@ class BatchSource(ABC):
 
     is_indexed = False
     """Whether the source can reach any position without loading a batch."""
+    is_stream = False
+    """Whether the source must load earlier batches again, or repeat them, in order to continue after `restart`."""
 
     def __init__(self, loader: Any, seeds: Seeds, batches_per_step: int) -> None:
         self.loader = loader
         self._seeds = seeds
         self._batches_per_step = batches_per_step
+        self._sampler_generators = OwnGenerators()
 
     @abstractmethod
     def locate_position(self, position: int) -> tuple[int, int]:
@@ -73,12 +80,16 @@ class BatchSource(ABC):
     def close(self) -> None:  # noqa: B027
         """Stops the processes that the source keeps between epochs."""
 
+    def restart(self, cursor: Cursor) -> None:
+        """Makes the next `read_epoch` use the script's loader as it is then, with new loader workers."""
+        self.close()
+
     def _begin_epoch(self, epoch_number: int) -> None:
         components = _list_components(self.loader)
         # A stream's own generator may divide the data among the workers, so it keeps the script's seed.
         stream = getattr(self.loader, "dataset", self.loader)
-        generators = list_own_generators(component for component in components if component is not stream)
-        self._seeds.seed_own_generators(generators, Purpose.EPOCH, epoch_number, 0)
+        self._sampler_generators.collect_from(component for component in components if component is not stream)
+        self._seeds.seed_own_generators(self._sampler_generators, Purpose.EPOCH, epoch_number, 0)
         for component in components:
             if _has_set_epoch(component):
                 self._seeds.seed_global_generators(Purpose.EPOCH, epoch_number, 0)
@@ -110,22 +121,29 @@ class _MapStyleSource(BatchSource):
     def __init__(self, loader: Any, seeds: Seeds, batches_per_step: int) -> None:
         super().__init__(loader, seeds, batches_per_step)
         self._sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
-        self._seeded_loader = SeededLoader(loader, seeds)
+        self._seeded_loader: SeededLoader | None = None
+        self._dataset_generators = OwnGenerators()
         self._may_count_epochs = any(map(_may_count_epochs, _list_components(loader)[2:]))
         self._opened_epoch_count = 0
 
     def locate_position(self, position: int) -> tuple[int, int]:
-        return _divide_position(position, self._sampler)
+        # The script's own sampler may go on beyond its length, so `_skip_to_cursor` measures its first epoch.
+        return (0, position) if self._may_count_epochs else _divide_position(position, self._sampler)
 
     def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
         keys = _skip_to_cursor(partial(self._generate_keys, cursor), cursor)
-        self._seeds.seed_global_generators(Purpose.EPOCH, cursor.epoch_number, 1)  # The loader seeds its workers.
+        if not (self._seeded_loader and self.loader.persistent_workers):
+            self._seeded_loader = SeededLoader(self.loader, self._seeds, self._dataset_generators)
+        # The loader seeds its workers.
+        self._seeds.seed_global_generators(Purpose.EPOCH, cursor.epoch_number, 1 + cursor.offset)
         for batch in self._seeded_loader.load_batches(cursor.epoch_number, keys):
             self._seeds.seed_global_generators(Purpose.STEP, cursor.epoch_number, cursor.offset)
             yield batch
 
     def close(self) -> None:
-        self._seeded_loader.close()
+        if self._seeded_loader:
+            self._seeded_loader.close()
+        self._seeded_loader = None
 
     def _generate_keys(self, cursor: Cursor, epoch: int) -> Iterator[BatchKey]:
         if self._may_count_epochs:
@@ -143,6 +161,12 @@ class _StreamSource(BatchSource):
 
     `set_epoch` need not change the order, so the restart also loads and discards the batches before its position.
     """
+
+    is_stream = True
+
+    def restart(self, cursor: Cursor) -> None:
+        if isinstance(self.loader, DataLoader):
+            self.loader._iterator = None
 
     def locate_position(self, position: int) -> tuple[int, int]:
         offset = 0 if self._has_shuffling_sampler() else _divide_position(position, self.loader)[1]
@@ -167,6 +191,10 @@ class _StreamSource(BatchSource):
 
 class _RepeatingSource(_StreamSource):
     """A stream with `allow_repeats`, for which a restart skips nothing."""
+
+    def restart(self, cursor: Cursor) -> None:
+        super().restart(cursor)
+        cursor.epoch = UNKNOWN_EPOCH
 
     def locate_position(self, position: int) -> tuple[int, int]:
         return position // self._batches_per_step, 0

@@ -5,7 +5,7 @@ cannot, and repeats the excess after a restart. Batches arrive in the sampler's 
 sampler without `set_epoch` may count its epochs, so a restart draws the indices of all earlier epochs from it again.
 """
 
-from collections.abc import Generator, Iterable, Mapping
+from collections.abc import Callable, Generator, Iterable, Mapping
 from dataclasses import asdict
 from typing import Any
 
@@ -16,7 +16,8 @@ from pullpush.config import RunSettings
 from pullpush.errors import ConfigError, EmptyShardError
 from pullpush.protocol.layout import Array
 from pullpush.worker.round_arrays import Round
-from pullpush.worker.torch.batch_sources import BatchSource, Cursor, Loader, select_source
+from pullpush.worker.torch.batch_sources import UNKNOWN_EPOCH, BatchSource, Cursor, Loader, select_source
+from pullpush.worker.torch.loader_contents import LoaderSettings
 from pullpush.worker.torch.seeding import Purpose, Seeds
 
 
@@ -40,6 +41,8 @@ class DataOrder:
         self._cursor: Cursor | None = None
         self._source: BatchSource | None = None
         self._batches: Generator[Any, None, None] | None = None
+        self._stream_settings: LoaderSettings | None = None
+        """The settings of an open stream, from `end_run_epoch` until the next batch."""
 
     def select_loader(self, loader: Loader[Any], *, batches_per_step: int = 1, allow_repeats: bool = False) -> None:
         """Call before the first round, and again to change the loader. Raises ConfigError for an unusable loader."""
@@ -52,9 +55,10 @@ class DataOrder:
         if self.is_audited and (problem := self._find_replay_problem(source, allow_repeats)):
             raise ConfigError(f"an auditor cannot replay this worker's rounds: {problem}")
         self.close()
+        self._stream_settings = None
         self._source, self.batches_per_step = source, int(batches_per_step)
         if previous and self._cursor:
-            self._cursor.epoch, self._cursor.offset = self._source.locate_position(self._cursor.position)
+            self._cursor.epoch = UNKNOWN_EPOCH
 
     def set_round(self, current: Round) -> None:
         """Call after `select_loader`, and before the round's `export_state` or `begin_round`."""
@@ -62,8 +66,7 @@ class DataOrder:
         self._round_number = current.number
         self._past_step_count = current.schedule_round * self._run.local_steps + current.batch_norm.undone_step_count
         if self._cursor is None:
-            position = self._past_step_count * self.batches_per_step
-            self._cursor = Cursor(current.number, position, *self._source.locate_position(position))
+            self._cursor = Cursor(current.number, self._past_step_count * self.batches_per_step)
 
     def begin_round(self, current: Round) -> None:
         """Call before a round's first batch, also if the round is repeated."""
@@ -84,6 +87,10 @@ class DataOrder:
                 "the loop continued after its loader raised an exception, which an auditor's replay might not get; in "
                 "an audited run, let the script exit so that it is restarted, or handle the error inside the dataset"
             )
+        if self._stream_settings:
+            if self._stream_settings.has_changed():
+                self._restart_source()
+            self._stream_settings = None
         run = self._run
         is_ahead = cursor.position >= (self._past_step_count + step_count + 1) * self.batches_per_step
         if is_ahead and self._source.is_indexed and not cursor.epoch_shift:
@@ -100,8 +107,31 @@ class DataOrder:
             cursor.position += 1
             cursor.offset += 1
             if not self._source.is_indexed:
-                cursor.epoch, cursor.offset = self._source.locate_position(cursor.position)
+                cursor.epoch = UNKNOWN_EPOCH
             raise
+
+    def end_run_epoch(self) -> None:
+        """Call when an epoch of the script's loop ends. The next batch comes from the loader as it is by then.
+
+        A stream would have to load its earlier batches again, so it stays open unless the script changes it.
+        """
+        assert self._source is not None
+        if not self._source.is_stream:
+            self._restart_source()
+        elif self._stream_settings is None:
+            self._stream_settings = LoaderSettings(self._source.loader)
+
+    def follow_changes(self, hook: Callable[..., None]) -> Callable[..., None]:
+        """Wraps `hook` to restart a loader that it changes. In an audited run it always does, as a replay's is new."""
+
+        def call_hook(*arguments: Any) -> None:
+            assert self._source is not None
+            settings = LoaderSettings(self._source.loader)
+            hook(*arguments)
+            if self.is_audited or settings.has_changed():
+                self._restart_source()
+
+        return call_hook
 
     def suspend(self) -> None:
         """Stops an indexed loader's workers until the next batch. A stream stays open, since it cannot rewind."""
@@ -144,6 +174,11 @@ class DataOrder:
             )
         return None
 
+    def _restart_source(self) -> None:
+        if self._source and self._cursor:
+            self._close_epoch()
+            self._source.restart(self._cursor)
+
     def _close_epoch(self) -> None:
         if self._batches:
             self._batches.close()
@@ -151,6 +186,8 @@ class DataOrder:
 
     def _generate_batches(self, source: BatchSource, cursor: Cursor) -> Generator[Any, None, None]:
         first_position = cursor.position
+        if cursor.epoch == UNKNOWN_EPOCH:
+            cursor.epoch, cursor.offset = source.locate_position(cursor.position)
         while True:
             for batch in source.read_epoch(cursor):
                 cursor.position += 1

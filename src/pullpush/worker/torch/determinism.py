@@ -3,8 +3,10 @@
 import contextlib
 import functools
 import importlib.metadata
+import itertools
 import os
 import platform
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -19,10 +21,15 @@ _PACKAGES = "pullpush", "numba", "numpy", "pillow", "timm", "torchvision", "tran
 _CUDA_VARIABLES = "CUBLAS_WORKSPACE_CONFIG", "NVIDIA_TF32_OVERRIDE"
 
 _create_loader_iterator = DataLoader._get_iterator
+_iterator_counters: dict[int, Iterator[int]] = {}
+"""Counts this round's iterators for each state of torch's global generator, which its next number identifies."""
 
 
 def _create_iterator_without_draws(loader: DataLoader[Any]) -> Any:
+    """Leaves the global generator as it is. Iterators that are created from the same state still get other seeds."""
     with torch.random.fork_rng(devices=[]):
+        seed = int(torch.randint(2**62, (), device="cpu"))
+        torch.default_generator.manual_seed(seed + next(_iterator_counters.setdefault(seed, itertools.count())))
         return _create_loader_iterator(loader)
 
 
@@ -30,6 +37,7 @@ def enable_determinism() -> None:
     """Call before each round, because a trainer may set these options by itself."""
     # Each pass over a DataLoader draws a seed, so a validation that replays skip would shift the next step's dropout.
     DataLoader._get_iterator = _create_iterator_without_draws  # type: ignore[method-assign,assignment]
+    _iterator_counters.clear()
     torch.use_deterministic_algorithms(True)
     torch.backends.cudnn.benchmark = False
     # Filling each new tensor costs a pass over it, and helps only code that reads uninitialized memory.

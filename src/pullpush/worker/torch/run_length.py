@@ -17,9 +17,14 @@ class RunLength(NamedTuple):
 
     @classmethod
     def from_settings(cls, run: RunSettings, epochs: int | None) -> Self:
-        """Raises ConfigError unless `epochs` is None or a positive integer."""
+        """Raises ConfigError unless `epochs` is None or a positive integer of at most `run.rounds`."""
         if epochs is not None and (not isinstance(epochs, int) or epochs < 1):
             raise ConfigError(f"epochs = {epochs!r}; expected a positive integer")
+        if epochs and epochs > run.rounds:
+            raise ConfigError(
+                f"the script has {epochs:,} epochs (epochs, max_epochs or num_train_epochs), but run.rounds is "
+                f"{run.rounds:,}, and each epoch needs a round; use fewer epochs, or more rounds with fewer local steps"
+            )
         return cls(run.rounds, run.local_steps, epochs)
 
     @property

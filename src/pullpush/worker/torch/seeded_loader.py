@@ -6,7 +6,8 @@ from typing import Any, NamedTuple
 
 from torch.utils.data import DataLoader, Dataset, get_worker_info
 
-from pullpush.worker.torch.seeding import Purpose, Seeds, list_nested_owners, list_own_generators
+from pullpush.worker.torch.loader_contents import OwnGenerators, list_nested_owners
+from pullpush.worker.torch.seeding import Purpose, Seeds
 
 
 class BatchKey(NamedTuple):
@@ -18,11 +19,11 @@ class BatchKey(NamedTuple):
 
 
 class SeededLoader:
-    """A second DataLoader with the dataset, collation and workers of `loader`, which stays usable by itself."""
+    """A second DataLoader with the present dataset, collation and workers of `loader`, which stays usable by itself."""
 
-    def __init__(self, loader: DataLoader[Any], seeds: Seeds) -> None:
+    def __init__(self, loader: DataLoader[Any], seeds: Seeds, generators: OwnGenerators) -> None:
         self._keys = _Keys()
-        self._dataset = _SeededDataset(loader, seeds)
+        self._dataset = _SeededDataset(loader, seeds, generators)
         self._loader: DataLoader[Any] = DataLoader(
             self._dataset,
             batch_size=None,
@@ -58,18 +59,23 @@ class _Keys:
 
 
 class _SeededDataset(Dataset[Any]):
-    def __init__(self, loader: DataLoader[Any], seeds: Seeds) -> None:
+    def __init__(self, loader: DataLoader[Any], seeds: Seeds, generators: OwnGenerators) -> None:
         self.dataset: Any = loader.dataset
         self.epoch: int | None = None
         self._collate = loader.collate_fn
         self._is_batched = loader.batch_sampler is not None
         self._seeds = seeds
-        self._generators = list_own_generators(list_nested_owners([self.dataset, self._collate]))
+        self._generators = generators
+        self._has_generators = False
 
     def __getitem__(self, key: BatchKey) -> Any:
         if key.epoch != self.epoch and hasattr(self.dataset, "set_epoch"):  # A persistent worker has an old copy.
             self._seeds.seed_global_generators(Purpose.EPOCH, key.epoch, 0)
             self.dataset.set_epoch(key.epoch)
+            self._has_generators = False
+        if not self._has_generators:  # `worker_init_fn` and `set_epoch` may replace or seed the generators.
+            self._generators.collect_from(list_nested_owners([self.dataset, self._collate]))
+            self._has_generators = True
         self.epoch = key.epoch
         self._seeds.seed_global_generators(Purpose.AUGMENTATION, key.epoch, key.offset)
         self._seeds.seed_own_generators(self._generators, Purpose.AUGMENTATION, key.epoch, key.offset)

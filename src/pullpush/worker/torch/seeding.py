@@ -2,17 +2,14 @@
 
 import random
 import struct
-from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import Any
 
 import numpy as np
 import torch
 from blake3 import blake3
-from torch.utils.data import Dataset
 
-_GENERATOR_CLASSES = torch.Generator, random.Random, np.random.RandomState, np.random.Generator
+from pullpush.worker.torch.loader_contents import OwnGenerators
 
 
 class Purpose(IntEnum):
@@ -52,40 +49,16 @@ class Seeds:
         np.random.seed(numpy_seed)
         random.seed(python_seed)
 
-    def seed_own_generators(self, generators: list[Any], purpose: Purpose, epoch: int, offset: int) -> None:
-        """Seeds `generators`, which are a result of `list_own_generators`."""
-        if not generators:
+    def seed_own_generators(self, generators: OwnGenerators, purpose: Purpose, epoch: int, offset: int) -> None:
+        """Seeds `generators`, with other seeds than the global ones get."""
+        if not generators.members:
             return
-        seeds = self.derive_seeds(purpose, epoch, offset, 3 + len(generators))[3:]
-        for generator, seed in zip(generators, seeds, strict=True):
+        seeds = self.derive_seeds(purpose, epoch, offset, 3 + len(generators.members))[3:]
+        for generator, seed_index in generators.members:
+            seed = seeds[seed_index]
             if isinstance(generator, torch.Generator):
                 generator.manual_seed(seed)
             elif isinstance(generator, np.random.Generator):
                 generator.bit_generator.state = type(generator.bit_generator)(seed).state
             else:
                 generator.seed(seed)
-
-
-def list_own_generators(owners: Iterable[object]) -> list[Any]:
-    """Returns the generators among the attributes of `owners`."""
-    values = (value for owner in owners for value in getattr(owner, "__dict__", {}).values())
-    return list({id(value): value for value in values if type(value) in _GENERATOR_CLASSES}.values())
-
-
-def list_nested_owners(roots: Iterable[object]) -> list[object]:
-    """Returns `roots`, and the datasets and transforms that they hold, as in `Subset`, `ConcatDataset` or `Compose`."""
-    owners = list(roots)
-    known_ids = set(map(id, owners))
-    for owner in owners:
-        for value in getattr(owner, "__dict__", {}).values():
-            # The first member decides, so that a list of a million samples is not searched.
-            is_list = isinstance(value, list | tuple) and len(value) > 0 and (callable(value[0]) or _is_owner(value[0]))
-            for member in value if is_list else [value]:
-                if _is_owner(member) and id(member) not in known_ids:
-                    known_ids.add(id(member))
-                    owners.append(member)
-    return owners
-
-
-def _is_owner(value: object) -> bool:
-    return isinstance(value, Dataset) or (callable(value) and not isinstance(value, type))

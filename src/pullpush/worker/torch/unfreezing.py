@@ -15,8 +15,6 @@ class Unfreezing:
     def __init__(self, starts: Mapping[nn.Module, int], optimized: Iterable[Tensor], run_length: RunLength) -> None:
         self._run_length = run_length
         length, unit = run_length.count(None), run_length.coarse_unit
-        self._starts = [(parameter, start) for module, start in starts.items() for parameter in module.parameters()]
-        self.parameters: list[Tensor] = [parameter for parameter, _ in self._starts]
         optimized_ids = set(map(id, optimized))
         for module, start in starts.items():
             name = type(module).__name__
@@ -27,6 +25,12 @@ class Unfreezing:
                     f"unfreeze: the optimizer lacks a parameter of the {name}; give it these parameters from the "
                     "start, since it skips them while they are frozen"
                 )
+        holders: dict[Tensor, dict[nn.Module, int]] = {}
+        for module, start in starts.items():
+            for parameter in module.parameters():
+                holders.setdefault(parameter, {})[module] = start
+        self._starts = [(parameter, _select_start(own_starts)) for parameter, own_starts in holders.items()]
+        self.parameters = list(holders)
 
     @contextlib.contextmanager
     def mark_trainable(self) -> Iterator[None]:
@@ -40,3 +44,14 @@ class Unfreezing:
         """Freezes the parameters whose start is still ahead, and unfreezes the others."""
         for parameter, start in self._starts:
             parameter.requires_grad_(self._run_length.locate(schedule_round, None) >= start)
+
+
+def _select_start(starts: Mapping[nn.Module, int]) -> int:
+    """Returns the start of the innermost of the modules that hold one parameter."""
+    innermost = [
+        module for module in starts if len(starts) == 1 or sum(map(starts.__contains__, module.modules())) == 1
+    ]
+    if len({starts[module] for module in innermost}) > 1:
+        entries = " and ".join(f"the {type(module).__name__} at {starts[module]}" for module in innermost)
+        raise ConfigError(f"unfreeze: {entries} share a parameter; give them the same start")
+    return starts[innermost[0]]

@@ -11,7 +11,7 @@ from torch import nn
 from torch.optim import Optimizer
 
 from pullpush.errors import ConfigError
-from pullpush.worker.alone import AloneWorker, is_alone, load_worker_config
+from pullpush.worker.alone import AloneWorker, fit_rounds_to_epochs, is_alone, load_worker_config
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.audit.offline_worker import OfflineWorker
 from pullpush.worker.environment import GRADIENT_STORE_VARIABLE, REPLAY_DIRECTORY_VARIABLE
@@ -72,8 +72,9 @@ class Worker:
             `step` have no effect.
         input_shape: The shape of one sample, if the model takes one floating-point tensor. It turns on the
             preconditioner, which gains accuracy under skew.
-        epochs: The number of equal parts into which `iterate_epochs` divides the run.
+        epochs: The number of equal parts into which `iterate_epochs` divides the run; at most `run.rounds`.
         unfreeze: Parts of `model` that stay frozen for the given number of epochs, or of rounds if `epochs` is None.
+            Of nested modules, the innermost decides.
         moving_averages: Moving averages and their sources in `model`, as a dict or as pairs. A copy of the model or of
             one of its modules needs no entry, unless it is a frozen part of the model. For NumPy arrays, a flat vector
             or a container that each update replaces, pass a function that returns the current average.
@@ -111,6 +112,8 @@ class Worker:
         check_ownership(model, optimizer)
         check_other_schedulers(model, optimizer)
         self.config = load_worker_config(cluster_file)
+        if is_alone(cluster_file):
+            self.config = fit_rounds_to_epochs(self.config, epochs)
         self._length = RunLength.from_settings(self.config.run, epochs)
         unfreezing = Unfreezing(unfreeze or {}, list_optimizer_parameters(optimizer), self._length)
         if ranks.count > 1:
@@ -132,7 +135,7 @@ class Worker:
             if self.is_replay:
                 self.array_worker: ArrayWorker = OfflineWorker(values, self.config, specs, index)
             elif index is None and is_alone(cluster_file):
-                self.array_worker = AloneWorker(values, specs)
+                self.array_worker = AloneWorker(values, self.config, specs)
             else:
                 self.array_worker = ArrayWorker(values, cluster_file, specs=specs, index=index, has_replay_claims=True)
             joined = self.array_worker
@@ -150,13 +153,14 @@ class Worker:
         self._data = DataOrder(seeds, self.config.run, is_audited=self.is_replay or algorithm.rule == "audited")
         self._move_batch: Callable[[Any], Any] | None = None
         self._epoch: int | None = None
+        self._is_within_epoch = False
         if store := os.environ.get(GRADIENT_STORE_VARIABLE):  # This hook must precede those of the local round.
             attach_gradient_averaging(store, list_members(optimizer), self.index, self.config.shard_sizes)
         transfer = ModelTransfer(model, arrays, ranks, averages, unfreezing)
         self._local_round = LocalRound(
             transfer, optimizer, self.index, schedule, batch_norm, self._data, preconditioner
         )
-        hooks = RoundHooks(on_round_start, on_round_end)
+        hooks = RoundHooks(on_round_start and self._data.follow_changes(on_round_start), on_round_end)
         self._driver = RankDriver(
             ranks, self._local_round, lambda driven: _create_driver(self.array_worker, driven, hooks)
         )
@@ -251,6 +255,12 @@ class Worker:
         """Returns the open round's epoch, or None after the run. `prepare_batch` returns False at that epoch's end."""
         if not self._length.epochs:
             raise ConfigError("a loop with epochs needs their number; pass epochs= to Worker")
+        if self._is_within_epoch:
+            raise ConfigError(
+                f"the loop left epoch {self._epoch} before its last batch, as by `break` or a trainer's request to "
+                "stop. The run's rounds decide an epoch's length for all workers, so remove that limit, and set "
+                "run.rounds and run.local_steps instead"
+            )
         self._begin_first_round()
         if self.round is None:
             return None
@@ -264,11 +274,14 @@ class Worker:
         while current := self.round:
             if self._epoch not in (None, self._length.locate(current.schedule_round, "epoch")):
                 self._local_round.pause()
+                self._data.end_run_epoch()
                 break
             if self._local_round.needs_batch(self._driver.is_round_over):
+                self._is_within_epoch = self._epoch is not None
                 return True
             self._driver.finish_round()
             self._driver.begin_round()
+        self._is_within_epoch = False
         return False
 
     def take_batch(self) -> Any:
