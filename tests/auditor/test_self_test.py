@@ -1,5 +1,6 @@
 """The self-test accepts a script that replays, and names the cause for one that does not."""
 
+import contextlib
 import os
 import random
 import sys
@@ -90,6 +91,41 @@ def train_with_flaw(flaw, index):
 def test_script_that_does_not_replay_is_refused(tmp_path, flaw, cause):
     with pytest.raises(ConfigError, match=cause):
         check_replay(create_config(tmp_path), partial(train_with_flaw, flaw))
+
+
+class NoisyImages(AugmentedImages):
+    noise_scale = 1.0
+
+    def __len__(self):
+        return 4000
+
+    def __getitem__(self, index):
+        image, label = super().__getitem__(index % super().__len__())
+        return image + self.noise_scale * torch.randn(image.shape), label
+
+
+def train_with_epochs(change, index):
+    model, dataset = create_model(), NoisyImages(index)
+    optimizer = torch.optim.SGD(model.parameters(), 0.03)
+    loader = DataLoader(dataset, 6, num_workers=1, persistent_workers=True)
+    loss_scale = 1
+    for epoch, batches in Worker(model, optimizer, epochs=6).iterate_epochs(loader):
+        if {"from an epoch on": epoch >= 3, "in one epoch": epoch == 3}.get(change):
+            dataset.noise_scale = 0.1
+        for images, labels in batches:
+            optimizer.zero_grad()
+            (loss_scale * nn.functional.cross_entropy(model(images), labels)).backward()
+            optimizer.step()
+            if change == "after a pass" and len(labels) < loader.batch_size:
+                loss_scale = 0.5
+
+
+@pytest.mark.parametrize("change", ["from an epoch on", "in one epoch", "after a pass"])
+def test_recording_passes_through_all_epochs_and_the_end_of_the_shard(tmp_path, change):
+    """HANG-1032"""
+    config = create_config(tmp_path, rounds=100, local_steps=10)
+    with contextlib.nullcontext() if change == "from an epoch on" else pytest.raises(ConfigError, match="round 3 diff"):
+        check_replay(config, partial(train_with_epochs, change))
 
 
 def test_array_worker_is_refused(tmp_path):

@@ -17,9 +17,9 @@ from pullpush.worker.audit.replay_files import Recording, ReplayedRound, ReplayJ
 
 _ADVICE = (
     "A round must depend only on the model, the optimizer, the batches and `worker.round`. Look for a counter or a "
-    "moving average that the loop or a sampler keeps, a buffer with persistent=False, a generator that the script "
-    "seeds by itself or not at all, a shard whose order differs between starts (os.listdir, a set), or a use of "
-    "LOCAL_RANK or the clock"
+    "moving average that the loop or a sampler keeps, a change in one epoch that later epochs rely on (`epoch == 5` "
+    "in place of `epoch >= 5`), a buffer with persistent=False, a generator that the script seeds by itself or not at "
+    "all, a shard whose order differs between starts (os.listdir, a set), or a use of LOCAL_RANK or the clock"
 )
 
 

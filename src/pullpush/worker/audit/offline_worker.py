@@ -14,6 +14,8 @@ from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE, resolve_worke
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.unconnected_arrays import create_arrays
 
+SELF_TEST_RUN_ID = "self-test"
+
 
 class OfflineWorker(ArrayWorker):
     """An `ArrayWorker` without a connection, which a driver advances from round to round."""
@@ -29,7 +31,7 @@ class OfflineWorker(ArrayWorker):
         self.milestones = {}
         manifest = self.setup.manifest or Manifest(
             format_version=FORMAT_VERSION,
-            run_id="self-test",
+            run_id=SELF_TEST_RUN_ID,
             tensors=specs,
             slice_count=1,
             download_bits=32,

@@ -77,6 +77,13 @@ class BatchSource(ABC):
     def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
         """Yields the rest of the cursor's epoch. The caller advances the cursor after each batch."""
 
+    def count_batches(self) -> int:
+        """Returns the length that the loader states, or 0."""
+        try:
+            return len(self.loader)
+        except (TypeError, NotImplementedError):
+            return 0
+
     def close(self) -> None:  # noqa: B027
         """Stops the processes that the source keeps between epochs."""
 

@@ -31,6 +31,8 @@ class DataOrder:
 
     def __init__(self, seeds: Seeds, run: RunSettings, *, is_audited: bool = False) -> None:
         self.is_audited = is_audited
+        self.starts_at_pass_end = False
+        """Whether round 1 begins with the last two batches of a pass over the shard, as it does in a self-test."""
         self._has_failed = False
         self._seeds = seeds
         self._run = run
@@ -187,7 +189,10 @@ class DataOrder:
     def _generate_batches(self, source: BatchSource, cursor: Cursor) -> Generator[Any, None, None]:
         first_position = cursor.position
         if cursor.epoch == UNKNOWN_EPOCH:
-            cursor.epoch, cursor.offset = source.locate_position(cursor.position)
+            position = cursor.position
+            if self.starts_at_pass_end and cursor.first_round == 1:
+                position += min(max(source.count_batches() - 2, 0), self._run.total_steps * self.batches_per_step)
+            cursor.epoch, cursor.offset = source.locate_position(position)
         while True:
             for batch in source.read_epoch(cursor):
                 cursor.position += 1

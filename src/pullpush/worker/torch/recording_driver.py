@@ -20,6 +20,7 @@ from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.local_round import LocalRound, LocalWork
 from pullpush.worker.torch.replay_driver import OfflineDriver
 from pullpush.worker.torch.round_driver import RoundHooks
+from pullpush.worker.torch.run_length import RunLength
 
 _MISSED_ROUND = 2
 _FULL_ROUND = 3
@@ -28,14 +29,32 @@ _SHORT_STEP_COUNTS = {1: 9, _MISSED_ROUND: 7, _RESET_ROUND: 5}
 """23 steps precede the full round. 23 is prime, so a periodic action in the loop has another phase in a replay."""
 
 
+def _plan_attempts(run_length: RunLength) -> list[int]:
+    """Returns the `schedule_round` of each attempt at round 2. Those between the first and the last take one step.
+
+    The attempts pass through all epochs, so the recorded rounds follow whatever the script does in any of them.
+    """
+    first = min(1, run_length.rounds - 1)
+    attempts = [first, *(start for start in run_length.list_epoch_starts() if start > first)]
+    step_count = _SHORT_STEP_COUNTS[1] + 2 * _SHORT_STEP_COUNTS[_MISSED_ROUND] + len(attempts) - 2
+    while len(attempts) < 2 or any(step_count % divisor == 0 for divisor in range(2, step_count)):
+        attempts.append(attempts[-1])
+        step_count += 1
+    return attempts
+
+
 class RecordingDriver(OfflineDriver):
-    """Records four rounds: round 2 is rolled back once, round 3 continues the state, and round 4 follows a reset.
+    """Records four rounds: round 2 is rolled back, round 3 continues the state, and round 4 follows a reset.
 
     Each aggregate is half of the worker's update.
     """
 
-    def __init__(self, array_worker: OfflineWorker, local_round: LocalRound, hooks: RoundHooks) -> None:
+    def __init__(
+        self, array_worker: OfflineWorker, local_round: LocalRound, hooks: RoundHooks, run_length: RunLength
+    ) -> None:
         super().__init__(array_worker, local_round, hooks)
+        self._attempts = _plan_attempts(run_length)
+        self._is_single_step = False
         self._rounds: list[ReplayedRound] = []
         self._state_hash = ""
         self._started_at = self._round_seconds = 0.0
@@ -46,6 +65,9 @@ class RecordingDriver(OfflineDriver):
     def begin_round(self) -> None:
         worker, local_round = self._array_worker, self._local_round
         parent = replace(worker.parent, model_hash=worker.arrays.committed.compute_hash())
+        if parent.round + 1 == _MISSED_ROUND:
+            parent = replace(parent, schedule_round=self._attempts.pop(0))
+        self._is_single_step = bool(self._rollback_state and self._attempts)
         current = self._create_round(parent, gain_factor=1.0, min_local_steps=1)
         if current.number >= _FULL_ROUND:
             worker.inputs.write_model(parent.round, worker.arrays.committed)
@@ -55,7 +77,8 @@ class RecordingDriver(OfflineDriver):
             self._state_hash = state.compute_hash()
         elif self._rollback_state:
             local_round.import_state(self._rollback_state)
-            self._rollback_state = None
+            if not self._attempts:
+                self._rollback_state = None
         elif current.number == _MISSED_ROUND:
             self._rollback_state = local_round.export_state(current).drop_offset()
         elif current.number in (1, _RESET_ROUND):
@@ -69,7 +92,7 @@ class RecordingDriver(OfflineDriver):
         if current.number == _FULL_ROUND:
             self._batch_count_divisor = math.gcd(self._batch_count_divisor, self._local_round.batch_count)
         # In a run of short rounds, the first two still differ by one step.
-        max_step_count = current.local_steps - (current.number == 1)
+        max_step_count = 1 if self._is_single_step else current.local_steps - (current.number == 1)
         return step_count >= max(min(_SHORT_STEP_COUNTS.get(current.number, max_step_count), max_step_count), 1)
 
     def finish_round(self) -> None:
@@ -81,7 +104,7 @@ class RecordingDriver(OfflineDriver):
             return
         contribution = self._create_contribution(work, upload)
         aggregate = [self._create_aggregate(index, payload) for index, payload in enumerate(upload)]
-        schedule_round = min(parent.round + 1, worker.config.run.rounds - 1)
+        schedule_round = min(parent.schedule_round + 1, worker.config.run.rounds - 1)
         spread = float(np.linalg.norm(aggregate[0].view(np.float32)))
         commit = replace(parent, round=parent.round + 1, schedule_round=schedule_round, outer_rate=1.0, spread=spread)
         next_state = self._absorb_commit(commit, aggregate)

@@ -36,6 +36,11 @@ class RunLength(NamedTuple):
         """Returns the length of the run in `unit`, by default `coarse_unit`."""
         return self.locate(self.rounds, unit)
 
+    def list_epoch_starts(self) -> list[int]:
+        """Returns the number of complete rounds at the start of each epoch."""
+        epochs = self.epochs or 1
+        return [-(-epoch * self.rounds // epochs) for epoch in range(epochs)]
+
     def locate(self, schedule_round: int, unit: SchedulerUnit | None) -> int:
         """Returns the number of `unit`s that are complete after `schedule_round` rounds."""
         if unit == "step":

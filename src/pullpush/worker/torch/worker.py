@@ -13,7 +13,7 @@ from torch.optim import Optimizer
 from pullpush.errors import ConfigError
 from pullpush.worker.alone import AloneWorker, fit_rounds_to_epochs, is_alone, load_worker_config
 from pullpush.worker.array_worker import ArrayWorker
-from pullpush.worker.audit.offline_worker import OfflineWorker
+from pullpush.worker.audit.offline_worker import SELF_TEST_RUN_ID, OfflineWorker
 from pullpush.worker.environment import GRADIENT_STORE_VARIABLE, REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker.integrations.accelerate import unwrap_loader, unwrap_optimizer
 from pullpush.worker.round_arrays import Round
@@ -46,9 +46,13 @@ from pullpush.worker.unconnected_arrays import create_arrays
 from pullpush.worker_status import record_config_errors, record_error, record_loop
 
 
-def _create_driver(array_worker: ArrayWorker, local_round: LocalRound, hooks: RoundHooks) -> RoundDriver:
+def _create_driver(
+    array_worker: ArrayWorker, local_round: LocalRound, hooks: RoundHooks, run_length: RunLength
+) -> RoundDriver:
     if isinstance(array_worker, OfflineWorker):
-        return (ReplayDriver if array_worker.setup.manifest else RecordingDriver)(array_worker, local_round, hooks)
+        if array_worker.setup.manifest:
+            return ReplayDriver(array_worker, local_round, hooks)
+        return RecordingDriver(array_worker, local_round, hooks, run_length)
     return (AuditedDriver if array_worker.audit else RoundDriver)(array_worker, local_round, hooks)
 
 
@@ -151,6 +155,7 @@ class Worker:
         self._initial_samples = sample_parameters(model) if joined_round == 0 else None
         seeds = Seeds(manifest.seed, self.index, ranks.rank, ranks.count)
         self._data = DataOrder(seeds, self.config.run, is_audited=self.is_replay or algorithm.rule == "audited")
+        self._data.starts_at_pass_end = manifest.run_id == SELF_TEST_RUN_ID
         self._move_batch: Callable[[Any], Any] | None = None
         self._epoch: int | None = None
         self._is_within_epoch = False
@@ -162,7 +167,7 @@ class Worker:
         )
         hooks = RoundHooks(on_round_start and self._data.follow_changes(on_round_start), on_round_end)
         self._driver = RankDriver(
-            ranks, self._local_round, lambda driven: _create_driver(self.array_worker, driven, hooks)
+            ranks, self._local_round, lambda driven: _create_driver(self.array_worker, driven, hooks, self._length)
         )
 
     @property
