@@ -179,3 +179,19 @@ def test_hook_that_ends_an_epoch_early_is_refused(tmp_path):
         pytest.raises(ConfigError, match="left epoch 0 before its last batch"),
     ):
         fit(module, tmp_path, cluster.config.path)
+
+
+def test_layer_that_one_epoch_unfreezes_stays_trainable_after_a_restart(tmp_path):
+    class FineTuning(Classifier):
+        def on_train_start(self):
+            self.network[0].requires_grad_(False)
+
+        def on_train_epoch_start(self):
+            if self.current_epoch == 1:
+                self.network[0].requires_grad_(True)
+
+    with start_cluster(tmp_path / "run", first := FineTuning(interrupted_round=3), rounds=3, local_steps=3) as cluster:
+        with pytest.raises(Interruption):
+            fit(first, tmp_path, cluster.config.path)
+        fit(second := FineTuning(), tmp_path, cluster.config.path)
+    assert second.network[0].weight.requires_grad

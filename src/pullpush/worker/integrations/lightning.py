@@ -93,6 +93,7 @@ class LightningCallback(Callback):
         for loop, name, method in (
             (fit_loop.epoch_loop, "run", _run_epoch),
             (fit_loop.epoch_loop, "advance", _train_batch),
+            (fit_loop, "on_advance_start", _prepare_epoch),
             (fit_loop, "on_advance_end", _finish_epoch),
         ):
             self._patches.enter_context(replace_attribute(loop, name, method, trainer, worker))
@@ -151,6 +152,11 @@ def _select_loader(trainer: Trainer, worker: Worker) -> None:
     if trainer.fit_loop._combined_loader is None or trainer.fit_loop._combined_loader.flattened != [loader]:
         raise ConfigError("train_dataloader returned a collection of loaders; return one, such as over a ConcatDataset")
     worker.select_loader(loader, batches_per_step=trainer.accumulate_grad_batches)
+
+
+def _prepare_epoch(prepare: Callable[[], None], trainer: Trainer, worker: Worker) -> None:
+    worker.restore_frozen_parameters()  # The module's `on_train_start` may have frozen them again.
+    prepare()
 
 
 def _run_epoch(run: Callable[[Any], None], trainer: Trainer, worker: Worker, fetcher: Any) -> None:

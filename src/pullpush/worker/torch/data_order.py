@@ -1,7 +1,7 @@
 """Decides which batch a worker takes next, and seeds its augmentation and its step. See journal/data-order.md.
 
 A worker that takes more batches than `batches_per_step` states moves to other shuffles. A fixed order or a function
-cannot, and repeats the excess after a restart. Batches arrive in the sampler's order, even with `in_order=False`. A
+cannot, and repeats the excess on a new host. Batches arrive in the sampler's order, even with `in_order=False`. A
 sampler without `set_epoch` may count its epochs, so a restart draws the indices of all earlier epochs from it again.
 """
 
@@ -33,6 +33,8 @@ class DataOrder:
         self.is_audited = is_audited
         self.starts_at_pass_end = False
         """Whether round 1 begins with the last two batches of a pass over the shard, as it does in a self-test."""
+        self.min_position = 0
+        """The position before which a restart may not continue, since an earlier process has been there."""
         self._has_failed = False
         self._seeds = seeds
         self._run = run
@@ -45,6 +47,17 @@ class DataOrder:
         self._batches: Generator[Any, None, None] | None = None
         self._stream_settings: LoaderSettings | None = None
         """The settings of an open stream, from `end_run_epoch` until the next batch."""
+
+    @property
+    def position(self) -> int:
+        """The position of the next batch. Read it after `begin_round`."""
+        assert self._cursor is not None
+        return self._cursor.position
+
+    @property
+    def is_ahead(self) -> bool:
+        """Whether the position is beyond the one that the next round's number implies."""
+        return self.position > (self._past_step_count + self._run.local_steps) * self.batches_per_step
 
     def select_loader(self, loader: Loader[Any], *, batches_per_step: int = 1, allow_repeats: bool = False) -> None:
         """Call before the first round, and again to change the loader. Raises ConfigError for an unusable loader."""
@@ -68,7 +81,7 @@ class DataOrder:
         self._round_number = current.number
         self._past_step_count = current.schedule_round * self._run.local_steps + current.batch_norm.undone_step_count
         if self._cursor is None:
-            self._cursor = Cursor(current.number, self._past_step_count * self.batches_per_step)
+            self._cursor = Cursor(current.number, max(self._past_step_count * self.batches_per_step, self.min_position))
 
     def begin_round(self, current: Round) -> None:
         """Call before a round's first batch, also if the round is repeated."""

@@ -14,7 +14,11 @@ from pullpush.errors import ConfigError
 from pullpush.worker.alone import AloneWorker, fit_rounds_to_epochs, is_alone, load_worker_config
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.audit.offline_worker import SELF_TEST_RUN_ID, OfflineWorker
-from pullpush.worker.environment import GRADIENT_STORE_VARIABLE, REPLAY_DIRECTORY_VARIABLE
+from pullpush.worker.environment import (
+    GRADIENT_STORE_VARIABLE,
+    REPLAY_DIRECTORY_VARIABLE,
+    select_worker_state_directory,
+)
 from pullpush.worker.integrations.accelerate import unwrap_loader, unwrap_optimizer
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
@@ -26,6 +30,7 @@ from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.distributed import check_rank_support, check_unwrapped, connect_ranks, unwrap_model
 from pullpush.worker.torch.gradient_averaging import attach_gradient_averaging
 from pullpush.worker.torch.local_round import LocalRound
+from pullpush.worker.torch.loop_record import LoopRecord
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
 from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.moving_averages import Average, MovingAverages
@@ -156,6 +161,12 @@ class Worker:
         seeds = Seeds(manifest.seed, self.index, ranks.rank, ranks.count)
         self._data = DataOrder(seeds, self.config.run, is_audited=self.is_replay or algorithm.rule == "audited")
         self._data.starts_at_pass_end = manifest.run_id == SELF_TEST_RUN_ID
+        self._loop_record: LoopRecord | None = None
+        if not (self._data.is_audited or is_alone(cluster_file)):  # An auditor does not have this host's files.
+            path = select_worker_state_directory(self.config) / "loops" / f"worker-{self.index}.{ranks.rank}"
+            self._loop_record = LoopRecord(
+                path, manifest.run_id, ranks, self._data, model, optimizer, unfreezing.parameters
+            )
         self._move_batch: Callable[[Any], Any] | None = None
         self._epoch: int | None = None
         self._is_within_epoch = False
@@ -284,15 +295,32 @@ class Worker:
             if self._local_round.needs_batch(self._driver.is_round_over):
                 self._is_within_epoch = self._epoch is not None
                 return True
+            if self._loop_record:
+                self._loop_record.record_round(current.schedule_round)
             self._driver.finish_round()
             self._driver.begin_round()
+            if self._loop_record and self.round is None:
+                self._loop_record.remove_file()
         self._is_within_epoch = False
         return False
 
     def take_batch(self) -> Any:
         """Returns the next batch. Call it after `prepare_batch`, once for each batch of a step."""
-        batch = self._local_round.take_batch()
+        try:
+            batch = self._local_round.take_batch()
+        except Exception:
+            if self._loop_record:
+                self._loop_record.record_failure()
+            raise
         return self._move_batch(batch) if self._move_batch else batch
+
+    def restore_frozen_parameters(self) -> None:
+        """After a restart, repeats the loop's earlier changes of `requires_grad`. Does nothing after one round.
+
+        A framework calls it again if the script's set-up code runs after the first `begin_epoch`.
+        """
+        if self._loop_record and self.round:
+            self._loop_record.restore_flags(self.round.schedule_round)
 
     def _begin_first_round(self) -> None:
         if self._local_round.has_begun:
@@ -302,3 +330,4 @@ class Worker:
         if self._initial_samples and not self._local_round.has_trial_step:
             check_initial_values(self._model, self._initial_samples)
         self._driver.begin_round()
+        self.restore_frozen_parameters()

@@ -1,0 +1,119 @@
+"""Keeps, on a worker's host, what a restarted script cannot derive from the run. See journal/loader-changes.md."""
+
+import contextlib
+import logging
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+from torch import Tensor, nn
+from torch.optim import Optimizer
+
+from pullpush.errors import ConfigError, IntegrityError
+from pullpush.files import append_digest, read_checked, write_in_place
+from pullpush.worker.torch.data_order import DataOrder
+from pullpush.worker.torch.ranks import Ranks
+from pullpush.worker.torch.tensors import list_optimizer_parameters
+
+_logger = logging.getLogger(__name__)
+
+
+class _Facts(msgspec.Struct, frozen=True):
+    run_id: str
+    position: int = 0
+    """The position in the data at which a restart continues, unless the run's is later."""
+    failed_position: int | None = None
+    """The position that follows the last batch whose loading raised an exception."""
+    schedule_round: int = 0
+    """The `Round.schedule_round` in which `requires_grad` was last updated."""
+    requires_grad: Mapping[str, bool] = {}
+    """The flag of each parameter that the loop has frozen, unfrozen or added to the optimizer, by name."""
+
+
+class LoopRecord:
+    """The record of one rank. A loop that takes the stated batches and changes no `requires_grad` writes no file."""
+
+    def __init__(
+        self,
+        path: Path,
+        run_id: str,
+        ranks: Ranks,
+        data: DataOrder,
+        model: nn.Module,
+        optimizer: Optimizer,
+        excluded_parameters: Iterable[Tensor],
+    ) -> None:
+        """Loads the record, and moves `data` to its position. The ranks adopt the record that is furthest ahead."""
+        self._path = path
+        self._data = data
+        self._optimizer = optimizer
+        excluded = set(excluded_parameters)
+        self._names: dict[Tensor, str] = {
+            parameter: name for name, parameter in model.named_parameters() if parameter not in excluded
+        }
+        self._facts = _Facts(run_id)
+        with contextlib.suppress(IntegrityError, msgspec.DecodeError):
+            if (stored := msgspec.json.decode(read_checked(path).tobytes(), type=_Facts)).run_id == run_id:
+                self._facts = stored
+        records = ranks.gather_objects(self._facts)
+        newest = max(records, key=lambda facts: facts.schedule_round)
+        data.min_position = position = max(facts.position for facts in records)
+        self._facts = replace(newest, position=position, failed_position=self._facts.failed_position)
+        self._flags: dict[str, bool] = {}
+        self._has_finished_round = False
+
+    def restore_flags(self, schedule_round: int) -> None:
+        """Call before the script's code at the top of its first epoch. Repeats what earlier epochs did to the flags."""
+        if self._has_finished_round:
+            return
+        if schedule_round < self._facts.schedule_round:  # The run was resumed from an earlier round.
+            self._facts = replace(self._facts, schedule_round=0, requires_grad={})
+        for name, parameter in self._get_optimized_parameters().items():
+            parameter.requires_grad_(self._facts.requires_grad.get(name, parameter.requires_grad))
+        self._flags = self._read_flags()
+
+    def record_round(self, schedule_round: int) -> None:
+        """Call after a round's steps. Raises ConfigError if an earlier process trained a parameter that this lacks."""
+        self._has_finished_round = True
+        facts, flags = self._facts, self._read_flags()
+        if missing := [name for name, flag in facts.requires_grad.items() if flag and name not in flags]:
+            raise ConfigError(
+                f"before its restart, the loop added {missing[0]} to the optimizer, which now lacks it. A restarted "
+                "worker begins in the current epoch, so write `epoch >= N` and not `epoch == N`, or pass unfreeze="
+            )
+        if changes := {name: flag for name, flag in flags.items() if flag != self._flags.get(name)}:
+            facts = replace(facts, schedule_round=schedule_round, requires_grad={**facts.requires_grad, **changes})
+        self._flags = flags
+        self._store_facts(replace(facts, position=self._data.position) if self._data.is_ahead else facts)
+
+    def record_failure(self) -> None:
+        """Call when the loader has raised. After two failures at one position, a restart continues after it."""
+        position = self._data.position
+        if position == self._facts.failed_position:
+            _logger.warning("loading batch %d has failed twice, so a restart will continue after it", position - 1)
+            self._store_facts(replace(self._facts, position=position))
+        else:
+            self._store_facts(replace(self._facts, failed_position=position))
+
+    def remove_file(self) -> None:
+        """Call after the run."""
+        with contextlib.suppress(OSError):
+            self._path.unlink()
+
+    def _get_optimized_parameters(self) -> dict[str, Tensor]:
+        parameters = list_optimizer_parameters(self._optimizer)
+        return {self._names[parameter]: parameter for parameter in parameters if parameter in self._names}
+
+    def _read_flags(self) -> dict[str, bool]:
+        return {name: parameter.requires_grad for name, parameter in self._get_optimized_parameters().items()}
+
+    def _store_facts(self, facts: _Facts) -> None:
+        if facts == self._facts:
+            return
+        self._facts = facts
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            write_in_place(self._path, append_digest([msgspec.json.encode(facts)]))
+        except OSError as error:
+            _logger.warning("cannot store the loop's position and frozen parameters for a restart: %s", error)
