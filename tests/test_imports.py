@@ -11,8 +11,8 @@ ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "pullpush"
 LAYERS = [
     *("algorithm", "errors", "worker_status", "exit_codes", "logs", "files", "paths", "concurrency", "config"),
-    *("file_versions", "host_state", "revocation_files"),
-    *("protocol", "transport", "storage", "shuffle", "server", "worker", "client", "inspection", "launcher"),
+    *("file_versions", "host_state", "protocol", "revocation_files"),
+    *("transport", "storage", "shuffle", "server", "worker", "client", "inspection", "launcher"),
     *("auditor", "demo", "cli"),
 ]
 """A module may import from its own layer and from earlier ones."""

@@ -11,3 +11,18 @@
 **Cost.** `resume` reads the replicas' statuses once more.
 
 **Test.** `test_resume_keeps_a_revocation_that_only_the_absent_replica_holds` and `test_leader_adopts_a_revocation_that_returns_with_a_replica` in `tests/faults/test_leader_state.py`.
+
+## The limit stays open
+
+A test from outside showed it in 2 of 2 runs: a second machine revokes a host while server c is down, a is then lost, b loses its disk, and the first machine runs `resume`.
+
+| Attempt | Result |
+|---|---|
+| Collect the revocations from the answering etcd members' disks | By the case's steps there is nothing to collect: b's member is empty, and c's was down. With a quorum, the replicas already copy the log's revocations. |
+| Confirm a revocation only once every replica has it | A hostile host could not be revoked while a server is down, and the first machine would still not know of the attempt. |
+| Refuse `resume` until the operator lists the revoked hosts | Every `resume` would need that list, since it is only used when a write may be missing, and the operator of the first machine does not know it either. |
+
+**No process can tell these two histories apart.** In the first, the second machine runs `revoke`, which a and b store. In the second, it runs nothing. Then a is lost and b is emptied. The disks of b and c and the first machine's directory are equal in both, so `resume` does the same in both, and in the second it must admit the host.
+An operator who knows the fact can state it: `resume` restores the `[[revoked]]` entries of its cluster file. It now sends them only after its own checks, so a refused `resume` revokes nothing.
+
+`test_resume_keeps_a_revocation_from_another_machine` in `tests/faults/test_leader_state.py` is the expected failure.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from harness.faults import defects
@@ -74,6 +75,19 @@ def test_resume_keeps_a_revocation_that_only_the_absent_replica_holds(tmp_path):
         Client(cluster.config.path) as client,
     ):
         revoke_worker_on_one_replica(cluster, client)
+        cluster.resume_run()
+        assert wait_for_status(cluster, client, bool, "a coordinator leads").revoked == [3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SECURITY-8: no reachable process has the revocation")
+def test_resume_keeps_a_revocation_from_another_machine(tmp_path):
+    with (
+        FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=2) as cluster,
+        Client(cluster.config.path) as client,
+    ):
+        revoke_worker_on_one_replica(cluster, client)
+        (cluster.config.credentials_directory / "host-gpu-d0.revoked").unlink()
+        cluster.config.document.save(cluster.config.path)
         cluster.resume_run()
         assert wait_for_status(cluster, client, bool, "a coordinator leads").revoked == [3]
 

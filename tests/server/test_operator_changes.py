@@ -13,6 +13,7 @@ import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from pullpush.protocol.roster import Dismissal
 from pullpush.server.commit_log.sqlite import SqliteLog
 from tests.cli.commands import run_pullpush, wait_until
 from tests.inspection.test_local_directories import cluster as cluster
@@ -43,7 +44,9 @@ async def check_revocation(log):
         await log.add_revoked(old_epoch, {4001, 4002})
     for _ in range(2):
         await log.add_revoked(epoch, {4000})
-    assert await log.read_revoked() == set(range(4001))
+    conviction = Dismissal(worker=1, host="7", reason="convicted", rounds=(2, 3), detail="a, b")
+    await log.add_revoked(epoch, {"7", conviction})
+    assert await log.read_revoked() == {*range(4001), "7", conviction}
 
 
 def test_sqlite_revokes_a_set_in_one_fenced_write(tmp_path):

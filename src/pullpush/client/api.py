@@ -31,8 +31,8 @@ from pullpush.protocol.layout import Array
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus, RunStatus
 from pullpush.protocol.records import Manifest, Record, RoundTimings
-from pullpush.protocol.roster import Roster
-from pullpush.revocation_files import record_revocations
+from pullpush.protocol.roster import Dismissal, Roster, merge_convictions
+from pullpush.revocation_files import mark_convictions, record_revocations
 from pullpush.storage.archive import (
     check_archive_end,
     check_archived_cluster_file,
@@ -295,7 +295,11 @@ class Client:
         The result includes revocations that are in no record yet. An integer is a worker index that a release up to
         0.2.3 has revoked.
         """
-        return read_run_revocations(self._reader)[0]
+        return {entry for entry in read_run_revocations(self._reader)[0] if not isinstance(entry, Dismissal)}
+
+    def get_convictions(self) -> list[Dismissal]:
+        """Returns the audits' convictions, pardoned or not, from the same sources as `get_revocations`."""
+        return merge_convictions((), read_run_revocations(self._reader)[0])
 
     def get_revoked_workers(self) -> set[int]:
         """Returns the worker indices that the newest record assigns to a revoked host."""
@@ -367,6 +371,9 @@ class Client:
         transport = self._reader.get_transport()
         was_failed = self._reader.run_read(lambda _: call_leader(transport, routes.RETRY, None), refresh=False)
         remove_failure_file(transport.config.path.parent)
+        if transport.config.algorithm.rule == "audited":
+            with contextlib.suppress(OSError):
+                mark_convictions(transport.config, is_complete=False)
         return was_failed
 
     def revoke(self, *targets: int | str) -> dict[str, list[int]]:
@@ -393,6 +400,8 @@ class Client:
             self._reader.run_read(lambda _: call_leader(transport, routes.PARDON, workers), refresh=False)
         except RefusedError as error:
             raise ConfigError(error.detail) from None
+        with contextlib.suppress(OSError, IntegrityError):
+            self.get_convictions()  # Records the pardon for `init --template`.
 
     def drain(self, *targets: int | str, undo: bool = False) -> list[int]:
         """Excludes workers from the run and from the default quorum, and returns their indices.

@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING
 
 from pullpush.client.model_loader import ModelLoader
 from pullpush.client.reader import RunReader
+from pullpush.client.revocations import read_run_revocations
 from pullpush.client.round_deletion import RoundDeleter
 from pullpush.config import CLUSTER_FILE_NAME
 from pullpush.errors import ConfigError, IntegrityError, OverdueError, RunFailedError, UnavailableError
@@ -83,7 +84,7 @@ class Archiver:
             records=records,
             timings=reader.get_timings(),
             evaluation_lines=self._client.read_evaluation_lines(),
-            revoked=self._client.get_revocations(),
+            revoked=read_run_revocations(self._reader)[0],
             cluster_file=config.path if config else reader.path / CLUSTER_FILE_NAME,
             last_valid_config=config,
         )

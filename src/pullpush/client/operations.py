@@ -71,7 +71,7 @@ def _get_write_quorum(transport: Transport, view: ReplicaView) -> WriteQuorum:
 
 
 async def _restore_revocations(transport: Transport, view: ReplicaView) -> None:
-    """Sends this machine's recorded revocations to the replicas, since otherwise only a lost replica may hold them."""
+    """Sends this machine's revocations and convictions to the replicas, since only a lost replica may hold them."""
     revoked = frozenset(read_revocations(transport.config) | transport.config.revoked_hosts)
     names = [name for name, status in view.statuses.items() if status.is_loaded and not revoked <= status.revoked]
     _, errors = await _call_replicas(transport, names, routes.RESTORE_REVOKED, revoked)

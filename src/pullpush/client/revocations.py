@@ -1,4 +1,4 @@
-"""Collects a run's revocations, including those after the last commit, which are in no record."""
+"""Collects a run's revocations and convictions, including those after the last commit, which are in no record."""
 
 import contextlib
 
@@ -7,8 +7,10 @@ from pullpush.client.reader import RunReader
 from pullpush.errors import IntegrityError
 from pullpush.protocol.records import Record
 from pullpush.protocol.roster import Revocation, Roster
-from pullpush.revocation_files import read_revocations, record_revocations
+from pullpush.protocol.roster_changes import list_convictions
+from pullpush.revocation_files import mark_convictions, read_revocations, record_revocations
 from pullpush.server.replica.decisions import OperatorDecisions
+from pullpush.server.replica.membership_register import read_register_state
 from pullpush.storage.archive import read_archived_revocations
 from pullpush.storage.store import Store
 
@@ -24,10 +26,15 @@ def read_run_revocations(reader: RunReader) -> tuple[set[Revocation], Roster | N
     view = reader.run_coroutine(reader.replicas.read_view())
     heads = [view.newest_head]
     revoked = read_revocations(config).union(
-        view.revoked, view.newest_head.get_revocations() if view.newest_head else ()
+        view.revoked,
+        view.newest_head.get_revocations() if view.newest_head else (),
+        list_convictions(view.find_membership(view.newest_head)),
     )
     with contextlib.suppress(OSError):  # For `init --template`, which runs after the servers have stopped.
         record_revocations(config, revoked - config.revoked_workers - config.revoked_hosts)
+        if config.algorithm.rule == "audited" and view.has_majority() and (head := view.newest_head):
+            failure = view.find_failure(head, None)
+            mark_convictions(config, is_complete=head.commit.is_final or bool(failure and not failure.is_cleared))
     read_names = {name for name, status in view.statuses.items() if status.is_loaded}
     errors: list[Exception] = []
     stores = []
@@ -56,4 +63,6 @@ def _get_newest_roster(heads: list[Record | None]) -> Roster | None:
 def _read_stored_revocations(store: Store) -> tuple[set[Revocation], Record | None]:
     head = store.find_record(store.find_last_round())
     revoked = {*OperatorDecisions(store.directory).revoked, *read_archived_revocations(store)}
-    return revoked.union(head.get_revocations() if head else ()), head
+    if (register := read_register_state(store.directory)) and register.accepted:
+        revoked |= list_convictions(register.accepted.membership)
+    return revoked.union(*((head.get_revocations(), list_convictions(head.membership)) if head else ())), head

@@ -39,6 +39,7 @@ from pullpush.inspection.run_statistics import RunStatistics
 from pullpush.inspection.shortfalls import find_shortfalls
 from pullpush.protocol.audit import AuditStatus
 from pullpush.protocol.records import Record
+from pullpush.protocol.roster import find_convicted_hosts
 from pullpush.storage.export import check_export_path
 
 MODEL_FILE_NAME = "model.safetensors"
@@ -178,7 +179,7 @@ def write_run_outputs(
         summary["revoked"] = sorted(client.get_revoked_workers().union(head.revoked))
         if (membership := records[-1].membership) and membership.roster:
             summary["revoked_hosts"] = sorted(membership.roster.find_revoked_hosts(client.get_revocations()))
-            summary["convicted_hosts"] = sorted(membership.roster.convicted_hosts)
+            summary["convicted_hosts"] = sorted(find_convicted_hosts(client.get_convictions()))
     if statistics.audits and not head.commit.is_final:  # The convictions that pause a run are in no record yet.
         with contextlib.suppress(UnavailableError):
             summary["convicted_workers"] = (client.get_status().audits or statistics.audits).convicted_workers

@@ -79,7 +79,7 @@ def list_differences(membership: Membership, config: Config) -> list[str]:
             **{f"run.{key}": value for key, value in asdict(other.pacing or Pacing()).items()},
             "run.quorum": "the default" if other.has_default_quorum else other.quorum,
             "run.takeover_seconds": roster.takeover_seconds,
-            "the number of workers": other.worker_count,
+            **{f"the host of worker {index}": host for index, host in enumerate(roster.listed_hosts)},
             "the list of spares": [spare.host for spare in roster.spares],
             "the list of auditors": [spec.name for spec in roster.auditors],
         }

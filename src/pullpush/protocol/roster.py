@@ -1,20 +1,18 @@
 """Which host may use which worker index. The host is the security principal, and an index never shifts."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from pullpush.config import AuditorSpec, Config
 from pullpush.errors import RefusedError
 
 DEFAULT_TAKEOVER_SECONDS = 60.0
 CONVICTION_REASON = "convicted"
-
-Revocation = str | int
-"""A host's name. Releases up to 0.2.3 stored a worker index, which is revoked for as long as its first host has it."""
 
 
 class Spare(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -53,6 +51,13 @@ class Dismissal(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def is_conviction(self) -> bool:
         """Whether two replays have found a mismatch."""
         return self.reason == CONVICTION_REASON
+
+
+Revocation = str | int | Dismissal
+"""A host's name, or a conviction, which the same entry with `is_pardoned` cancels.
+
+Releases up to 0.2.3 stored a worker index, which is revoked for as long as its first host has it.
+"""
 
 
 class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
@@ -111,7 +116,7 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
     @cached_property
     def convicted_hosts(self) -> frozenset[str]:
         """The hosts that an audit has convicted. They are treated as revoked until a pardon."""
-        return frozenset(entry.host for entry in self.dismissals if entry.is_conviction and not entry.is_pardoned)
+        return find_convicted_hosts(self.dismissals)
 
     def list_convicted_workers(self) -> list[int]:
         """Returns the indices with an unpardoned conviction, including those that a spare has since taken over."""
@@ -138,7 +143,8 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
 
     def find_revoked_indices(self, revocations: Collection[Revocation] = ()) -> frozenset[int]:
         """Returns the indices whose current host is convicted, or revoked by `revoked_hosts` or by `revocations`."""
-        revoked = {*self.revoked_hosts, *self.convicted_hosts, *revocations}
+        convicted_hosts = find_convicted_hosts((*self.dismissals, *revocations))
+        revoked = {*self.revoked_hosts, *convicted_hosts, *revocations}
         return frozenset(
             index
             for index, host in enumerate(self.hosts)
@@ -179,6 +185,27 @@ def select_hosts(revocations: Iterable[Revocation]) -> set[str]:
     return {revocation for revocation in revocations if isinstance(revocation, str)}
 
 
+def merge_convictions(dismissals: Sequence[Dismissal], revocations: Iterable[Revocation]) -> list[Dismissal]:
+    """Returns `dismissals` with the convictions and the pardons among `revocations`. A pardon takes precedence."""
+    added = {entry for entry in revocations if isinstance(entry, Dismissal) and entry.is_conviction}
+    pardoned = {replace(entry, is_pardoned=False) for entry in added if entry.is_pardoned}
+    known = {replace(entry, is_pardoned=False) for entry in dismissals}
+    missing = sorted((added | pardoned) - known, key=lambda entry: (entry.rounds, repr(entry)))
+    entries = *dismissals, *(entry for entry in missing if not entry.is_pardoned)
+    return [replace(entry, is_pardoned=True) if entry in pardoned else entry for entry in entries]
+
+
+def find_convicted_hosts(revocations: Iterable[Revocation]) -> frozenset[str]:
+    """Returns the hosts that have a conviction among `revocations`, and no pardon of it."""
+    return frozenset(entry.host for entry in merge_convictions((), revocations) if not entry.is_pardoned)
+
+
 def sort_revocations(revocations: Iterable[Revocation]) -> tuple[Revocation, ...]:
-    """Returns `revocations` in the order in which they are stored: indices first."""
-    return tuple(sorted(revocations, key=lambda revocation: (isinstance(revocation, str), revocation)))
+    """Returns `revocations` in the order in which they are stored: indices, hosts and then convictions."""
+
+    def get_key(revocation: Revocation) -> tuple[int, str | int]:
+        if isinstance(revocation, Dismissal):
+            return 2, repr(revocation)
+        return isinstance(revocation, str), revocation
+
+    return tuple(sorted(revocations, key=get_key))

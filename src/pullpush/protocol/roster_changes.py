@@ -12,7 +12,7 @@ from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import compute_default_quorum
 from pullpush.errors import RefusedError
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.roster import Handover, Revocation, Roster, Spare, select_hosts
+from pullpush.protocol.roster import Dismissal, Handover, Revocation, Roster, Spare, merge_convictions, select_hosts
 
 _SHIFT_REMEDY = (
     "a worker index never shifts, so undo that edit of [[workers]]. To replace a host, change `host` in its entry; "
@@ -24,6 +24,12 @@ def get_roster(membership: Membership) -> Roster:
     """Returns the roster of a current or proposed membership, which always has one."""
     assert membership.roster is not None
     return membership.roster
+
+
+def list_convictions(membership: Membership | None) -> set[Dismissal]:
+    """Returns the convictions of `membership`, pardoned or not. One from a release up to 0.2.3 has none."""
+    roster = membership.roster if membership else None
+    return {entry for entry in roster.dismissals if entry.is_conviction} if roster else set()
 
 
 def hand_over_index(roster: Roster, index: int, host: str) -> Roster:
@@ -255,7 +261,10 @@ def add_revocations(membership: Membership, revocations: Collection[Revocation])
     roster = get_roster(membership)
     hosts = select_hosts(revocations).union(roster.revoked_hosts)
     indices = {index for index in revocations if isinstance(index, int)}.union(membership.revoked_workers)
-    roster = replace(roster, revoked_hosts=tuple(sorted(hosts)))
+    dismissals = (
+        entry for entry in merge_convictions(roster.dismissals, revocations) if entry.worker < len(roster.hosts)
+    )
+    roster = replace(roster, revoked_hosts=tuple(sorted(hosts)), dismissals=tuple(dismissals))
     return replace(membership, roster=roster, revoked_workers=tuple(sorted(indices)))
 
 

@@ -14,9 +14,10 @@ from pullpush.config import Config, get_worker_name, is_first_release_file
 from pullpush.errors import ConfigError, PullPushError
 from pullpush.files import write_durably
 from pullpush.inspection.summary import SUMMARY_FILE_NAME
-from pullpush.protocol.roster import Revocation, Roster, select_hosts
+from pullpush.protocol.roster import Revocation, Roster, find_convicted_hosts, merge_convictions, select_hosts
 from pullpush.revocation_files import (
     EARLIER_VERSION_PATTERNS,
+    has_all_convictions,
     read_revocations,
     record_revocations,
 )
@@ -42,6 +43,7 @@ def find_revoked_hosts(config: Config) -> set[str]:
             "start its servers with this release, use its archive's cluster file, or set run.revoked_workers in this "
             "file ([] for none)"
         )
+    convicted_hosts = _collect_convicted_hosts(config, revocations, is_run_readable=roster is not None)
     named_hosts = select_hosts(revocations)
     indices = sorted(index for index in revocations if isinstance(index, int))
     stored_hosts = _find_stored_hosts(config, indices, roster)
@@ -61,9 +63,25 @@ def find_revoked_hosts(config: Config) -> set[str]:
                 f"{config.path}: an earlier release revoked worker {index}, {problem}. Then name the host that had "
                 f"that index, by appending two lines such as {entry} to this file"
             )
-    # A pardon can still undo a conviction in its own run, so no file of that run lists it as a revocation.
-    source = roster or _read_summary(config)
-    return hosts.union(source.convicted_hosts if source else ())
+    return hosts | convicted_hosts
+
+
+def _collect_convicted_hosts(config: Config, revocations: Collection[Revocation], *, is_run_readable: bool) -> set[str]:
+    """Returns the hosts whose convictions stand. Raises ConfigError if a conviction may be on the servers alone."""
+    convictions = merge_convictions((), revocations)
+    hosts = set(find_convicted_hosts(convictions))
+    if is_run_readable:
+        return hosts
+    if summary := _read_summary(config):  # Earlier releases recorded the convictions only there.
+        return hosts | set(summary.convicted_hosts).difference(entry.host for entry in convictions)
+    may_have_run = config.algorithm.rule == "audited" and config.credentials_directory.is_dir()
+    if may_have_run and not has_all_convictions(config) and config.run.revoked_workers is None:
+        raise ConfigError(
+            f"{config.path}: there may be convictions that only the run's servers know, and they do not answer; "
+            "start the servers, use its archive's cluster file, or, if the run never started or its convicted hosts "
+            "are under [[revoked]], set run.revoked_workers = [] in this file"
+        )
+    return hosts
 
 
 def _read_summary(config: Config) -> _Summary | None:
@@ -119,7 +137,7 @@ def _read_all_sources(config: Config) -> tuple[set[Revocation], Roster | None, b
         contextlib.suppress(*ignored_errors),
         Client(config.path.parent) if is_archive else Client(config.path, timeout_seconds=0) as client,
     ):
-        revocations.update(client.get_revocations())
+        revocations.update(client.get_revocations(), client.get_convictions())
         membership = client.find_last_committed()[0].membership
         roster = membership.roster if membership else None
         is_known = True

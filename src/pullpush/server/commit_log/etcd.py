@@ -34,8 +34,10 @@ from pullpush.server.commit_log.interface import (
     compute_lease_seconds,
     decode_failure,
     decode_head,
+    decode_revocation,
     encode_failure,
     encode_head,
+    encode_revocation,
     get_head_id,
 )
 from pullpush.transport.client import Transport
@@ -247,12 +249,11 @@ class EtcdLog(CommitLog):
         bounds = {"key": encode_base64(REVOKED_PREFIX), "range_end": encode_base64(REVOKED_PREFIX + "~")}
         entries = (await self._post("kv/range", bounds, _check_revocations)).get("kvs", [])
         words = [word for entry in entries for word in b64decode(entry["value"]).decode().split(",")]
-        return {word[1:] if word.startswith("@") else int(word) for word in words}
+        return set(map(decode_revocation, words))
 
     async def add_revoked(self, epoch: int, revocations: Set[Revocation]) -> None:
-        # All revocations share one key, since a transaction has at most 128 operations. "@" marks a host, whose name
-        # may consist of digits.
-        text = ",".join(sorted(f"@{word}" if isinstance(word, str) else str(word) for word in revocations))
+        # All revocations share one key, since a transaction has at most 128 operations.
+        text = ",".join(sorted(map(encode_revocation, revocations)))
         put = {"request_put": {"key": encode_base64(REVOKED_PREFIX + text), "value": encode_base64(text)}}
         reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})
         if not reply.get("succeeded"):

@@ -2,6 +2,7 @@
 
 import zlib
 from abc import ABC, abstractmethod
+from base64 import b64decode, b64encode
 from collections.abc import Set
 
 import msgspec
@@ -12,7 +13,7 @@ from pullpush.errors import ConfigError, IntegrityError, PullPushError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
-from pullpush.protocol.roster import Revocation
+from pullpush.protocol.roster import Dismissal, Revocation
 
 LEASE_SECONDS = 2
 _LEASE_SECONDS_PER_WORKER = 0.025
@@ -69,6 +70,20 @@ def decode_failure(content: bytes) -> RunFailure | None:
         return msgspec.json.decode(zlib.decompress(content), type=RunFailure)
     except (zlib.error, TypeError):  # Damage can change the type of a SQLite value.
         return None
+
+
+def encode_revocation(revocation: Revocation) -> str:
+    """Returns a word with no comma. "@" marks a host, whose name may consist of digits, and "!" a conviction."""
+    if isinstance(revocation, Dismissal):
+        return f"!{b64encode(msgspec.json.encode(revocation)).decode()}"
+    return f"@{revocation}" if isinstance(revocation, str) else str(revocation)
+
+
+def decode_revocation(word: str) -> Revocation:
+    """Returns what `encode_revocation` encoded."""
+    if word.startswith("!"):
+        return msgspec.json.decode(b64decode(word[1:]), type=Dismissal)
+    return word[1:] if word.startswith("@") else int(word)
 
 
 class CommitLog(ABC):

@@ -17,15 +17,17 @@ from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.files import check_pinned_paths, create_directory
 from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
-from pullpush.protocol.roster import Revocation
+from pullpush.protocol.roster import Dismissal, Revocation
 from pullpush.server.commit_log.interface import (
     LEASE_SECONDS,
     CommitLog,
     DeposedError,
     decode_failure,
     decode_head,
+    decode_revocation,
     encode_failure,
     encode_head,
+    encode_revocation,
     get_head_id,
 )
 
@@ -69,7 +71,7 @@ def _read_row(connection: sqlite3.Connection) -> tuple[_Row, Record | None]:
     return row, head
 
 
-def _compute_complement(revocation: Revocation) -> int:
+def _compute_complement(revocation: str | int) -> int:
     return ~(zlib.crc32(revocation.encode()) if isinstance(revocation, str) else revocation)
 
 
@@ -80,7 +82,7 @@ def _read_revoked(connection: sqlite3.Connection) -> set[Revocation]:
     for revocation, (_, complement) in zip(revocations, rows, strict=True):
         if not isinstance(revocation, int | str) or complement != _compute_complement(revocation):
             raise IntegrityError("a revocation differs from its complement")
-    return set(revocations)
+    return {decode_revocation(value) if str(value).startswith("!") else value for value in revocations}
 
 
 class SqliteLog(CommitLog):
@@ -186,9 +188,8 @@ class SqliteLog(CommitLog):
 
     async def add_revoked(self, epoch: int, revocations: Set[Revocation]) -> None:
         # A host is a blob, since the column would convert a name that consists of digits to a number.
-        rows = [
-            (value.encode() if isinstance(value, str) else value, _compute_complement(value)) for value in revocations
-        ]
+        values = [encode_revocation(value) if isinstance(value, Dismissal) else value for value in revocations]
+        rows = [(value.encode() if isinstance(value, str) else value, _compute_complement(value)) for value in values]
         _, is_stored = await self._execute_statement(
             f"INSERT INTO revocations SELECT column1, column2 FROM (VALUES {', '.join(['(?, ?)'] * len(rows))}), log "
             "WHERE epoch = ?",

@@ -1,14 +1,17 @@
 """The leader's periodic check of the replicas: whether they still follow it, and which of them may vote."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Set
 
 from pullpush.concurrency import race
+from pullpush.errors import UnavailableError
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_changes import plan_replica_change
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.roster import Revocation
+from pullpush.protocol.roster_changes import list_convictions
 from pullpush.protocol.round_copies import RoundCopies
 from pullpush.server.commit_log.interface import DeposedError
 from pullpush.server.coordinator.term import Term
@@ -34,7 +37,7 @@ class ReplicaWatch:
 
     async def run(self) -> None:
         """Runs until the replicas no longer support this term, and then raises DeposedError or UnavailableError."""
-        await race(self._check_replicas(), self._update_servers())
+        await race(self._check_replicas(), self._update_servers(), self._log_convictions())
 
     async def _check_replicas(self) -> None:
         term = self._term
@@ -60,6 +63,16 @@ class ReplicaWatch:
         """Commits the server moves that applied without a majority, and promotes ready replicas to voters."""
         while True:
             await self._term.change_membership(self._plan_servers)
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _log_convictions(self) -> None:
+        """Copies each conviction and pardon to the commit log, from which the replicas take them like revocations."""
+        term = self._term
+        while True:
+            if unlogged := list_convictions(term.membership) - term.run.revocations:
+                with contextlib.suppress(UnavailableError):
+                    await term.log.add_revoked(term.epoch, unlogged)
+                    self._add_revoked(unlogged)
             await asyncio.sleep(POLL_SECONDS)
 
     def _plan_servers(self, membership: Membership) -> Membership:
