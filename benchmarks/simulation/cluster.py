@@ -18,7 +18,7 @@ from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, RuleResult
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
-from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
+from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback, needs_dither
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
@@ -265,6 +265,7 @@ class Simulation:
     def _aggregate_updates(self, payloads: list[Bytes], uploads: Uploads, workers: Indices, weights: Floats) -> Floats:
         """Returns the aggregate as workers decode it."""
         settings = self.settings
+        site_count = 0 if self.rule.is_coordinate_wise else len(np.unique(self.problem.sites[workers]))
         if self.rule.is_coordinate_wise:
             total = self.rule.combine_coordinates(uploads.updates[workers], settings.get_byzantine_count(len(payloads)))
         else:
@@ -275,15 +276,19 @@ class Simulation:
                 site_payloads = [payloads[worker] for worker in workers[sites == site]]
                 block_weights = weights[sites == site][:, self.network.block_tensors]
                 compute_weighted_sum(site_payloads, settings.upload_bits, block_weights, site_sum)
-                total += self._quantize_values(site_sum, settings.site_sum_bits, 1 + int(site))
-        return self._quantize_values(total, settings.download_bits, 0)
+                total += self._quantize_values(site_sum, settings.site_sum_bits, 1 + int(site), len(site_payloads))
+        return self._quantize_values(total, settings.download_bits, 0, site_count)
 
-    def _quantize_values(self, values: Floats, bits: int, sender: int) -> Floats:
+    def _quantize_values(self, values: Floats, bits: int, sender: int, term_count: int) -> Floats:
+        seed = self.round_number * 64 + sender
         if self.settings.has_sum_feedback:
+            has_dither = needs_dither(term_count, is_aggregate=not sender, has_residual=sender in self._sum_residuals)
             empty_residual = np.zeros(get_encoded_size(len(values), RESIDUAL_BITS), np.uint8)
             residual = self._sum_residuals.setdefault(sender, empty_residual)
-            return decode(encode_with_feedback(values, bits, residual, residual), bits, values)
-        return decode(encode(values, bits, "peak", dither_seed=self.round_number * 64 + sender), bits, values)
+            return decode(
+                encode_with_feedback(values, bits, residual, residual, seed if has_dither else None), bits, values
+            )
+        return decode(encode(values, bits, "peak", dither_seed=seed), bits, values)
 
     def _apply_channels(self, uploads: Uploads, contributors: Indices) -> None:
         """Reduces each channel as the aggregators do: a summary per site, then one combination."""

@@ -93,7 +93,7 @@ def measure_errors(
                 decode(encode_with_feedback(total, bits[1], site_residual, site_residual), bits[1], total)
                 update += total
         if settings.has_sum_feedback:
-            decode(encode_with_feedback(update, bits[1], residual, residual), bits[1], update)
+            decode(encode_with_feedback(update, bits[1], residual, residual, number), bits[1], update)
         else:
             decode(encode(update, bits[1], "peak", dither_seed=number), bits[1], update)
         tensor_sketches = projection.measure(update.view(np.uint8), 32)[2]

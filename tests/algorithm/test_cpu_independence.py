@@ -37,7 +37,7 @@ assert min_fraction < 0.9
 residual = np.zeros(40 * 260, np.uint8)
 for bits in (3, 4, 3):
     values = fleet.draw_sketches(10).astype(np.float32).ravel()
-    digest.update(encode_with_feedback(values, bits, residual, residual).tobytes())
+    digest.update(encode_with_feedback(values, bits, residual, residual, bits).tobytes())
 print(digest.hexdigest())
 """
 

@@ -52,7 +52,7 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count, s
     return received
 
 
-@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.2), (3, 0.3)])
+@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.23), (3, 0.4)])
 def test_site_sums_add_up_to_the_weighted_sum(bits, tolerance):
     config = create_config(algorithm=AlgorithmSettings(upload_bits=32, download_bits=bits))
     slicing = create_slicing(LARGE_SPECS, 1, bits)
@@ -128,3 +128,17 @@ def test_median_of_the_sites_summaries_has_no_bias(worker_count, site_count):
         arguments = slicing.indices[-1], rows.view(np.uint8), np.ones(worker_count), site_count
         errors.append(reduce_over_sites(create_config(), slicing, *arguments).view(np.float32) - np.median(rows, 0))
     assert abs(np.mean(errors)) < 0.4 * site_count / worker_count
+
+
+@pytest.mark.parametrize("source_count", [1, 2], ids=["in one site", "in two sites"])
+@pytest.mark.parametrize("bits", [3, 4])
+def test_small_contribution_keeps_its_weight_beside_a_large_one(bits, source_count):
+    """WRONG-1002"""
+    config = create_config(algorithm=AlgorithmSettings(download_bits=bits))
+    slicing = create_slicing(LARGE_SPECS, 1, bits)
+    rows = np.random.default_rng(0).standard_normal((2, slicing.layout.value_count), np.float32)
+    payloads = [encode(row.copy(), 4) for row in rows]
+    large, small = (decode(payload, 4, row) for payload, row in zip(payloads, rows, strict=True))
+    weights = np.array([[1, 1], [0.01, 0.01]], np.float32)
+    aggregate = decode(reduce_over_sites(config, slicing, 0, payloads, weights, source_count), bits, large.copy())
+    assert (aggregate - large) @ small / (small @ small) == pytest.approx(0.01, rel=0.2)

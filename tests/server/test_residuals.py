@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -117,5 +118,9 @@ def test_no_residual_survives_a_calibration_or_a_round_that_others_committed(tmp
         sites.commit(2, "elsewhere")
         return [*aggregates, await sites.run_attempt(3, "good", draw_updates(1))]
 
-    first, *others = run_on_sites(tmp_path / "run", run)
-    np.testing.assert_array_equal(others, [first, first])
+    async def run_first_attempt(sites, number):
+        sites.commit(number - 1, "earlier")
+        return await sites.run_attempt(number, "good", draw_updates(1))
+
+    expected = [run_on_sites(tmp_path / str(number), partial(run_first_attempt, number=number)) for number in (1, 2, 3)]
+    np.testing.assert_array_equal(run_on_sites(tmp_path / "run", run), expected)

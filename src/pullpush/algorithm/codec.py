@@ -166,6 +166,11 @@ def _add_fixed_point(total: np.int32, term: np.float32) -> np.int32:
     return np.int32(total + np.int32(np.rint(term * _FIXED_POINT_UNIT)))
 
 
+@compile_block_function
+def _get_dither_offset(block: int, seed: int) -> int:
+    return (((block + 1) * 2654435761 + seed * 40503) * 2246822519 >> 20) & (_DITHER_COUNT - 1)
+
+
 @compile_kernel()
 def _quantize_to_peak(values: Floats, bits: int, dither: Floats, seed: int, scales: Floats, codes: Bytes) -> None:
     """Quantizes each block with its largest magnitude at the highest level, and leaves the error in `values`."""
@@ -177,7 +182,7 @@ def _quantize_to_peak(values: Floats, bits: int, dither: Floats, seed: int, scal
         scale = abs(_find_peak(source, scratch)) / highest_level
         scales[block] = scale
         inverse = np.float32(1) / scale if scale > _MIN_MAGNITUDE else np.float32(0)
-        offset = (((block + 1) * 2654435761 + seed * 40503) * 2246822519 >> 20) & (_DITHER_COUNT - 1)
+        offset = _get_dither_offset(block, seed)
         noise = dither[offset : offset + BLOCK_SIZE]
         for j in range(BLOCK_SIZE):
             level = np.rint(source[j] * inverse + noise[j])
@@ -187,11 +192,13 @@ def _quantize_to_peak(values: Floats, bits: int, dither: Floats, seed: int, scal
 
 
 @compile_block_function
-def fit_block(source: Floats, bits: int, block: int, levels: Floats, scales: Floats, codes: Bytes) -> None:
+def fit_block(
+    source: Floats, bits: int, block: int, levels: Floats, scales: Floats, codes: Bytes, noise: Floats | None = None
+) -> None:
     """Quantizes one block to 3 or 4 bits, and leaves the error in `source`. `levels` is scratch of the same length.
 
     There is one more negative level than positive ones, so the sign of the scale is chosen such that the peak gets the
-    lowest level. Zero stays zero.
+    lowest level. Zero stays zero. `noise` is a dither in units of the step.
     """
     lowest_level = -np.float32(1 << (bits - 1))
     highest_level = -lowest_level - np.float32(1)
@@ -216,7 +223,7 @@ def fit_block(source: Floats, bits: int, block: int, levels: Floats, scales: Flo
     square_sum = product_sum = level_square_sum = np.int32(0)
     for j in range(BLOCK_SIZE):
         unrounded = source[j] * inverse_peak * peak_level
-        level = np.rint(unrounded)
+        level = np.rint(unrounded if noise is None else unrounded + noise[j])
         level = level if level > lowest_level else lowest_level
         level = level if level < highest_level else highest_level
         levels[j] = level
@@ -235,10 +242,12 @@ def fit_block(source: Floats, bits: int, block: int, levels: Floats, scales: Flo
 
 
 @compile_kernel()
-def _quantize_to_fit(values: Floats, bits: int, scales: Floats, codes: Bytes) -> None:
+def _quantize_to_fit(values: Floats, bits: int, dither: Floats, seed: int, scales: Floats, codes: Bytes) -> None:
     levels = np.empty(BLOCK_SIZE, np.float32)
     for block in range(len(scales)):
-        fit_block(values[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE], bits, block, levels, scales, codes)
+        offset = _get_dither_offset(block, seed)
+        source = values[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
+        fit_block(source, bits, block, levels, scales, codes, dither[offset : offset + BLOCK_SIZE])
 
 
 def encode(
@@ -251,18 +260,19 @@ def encode(
 ) -> Bytes:
     """Returns the payload, and overwrites `values` with the quantization error.
 
-    Under 8 bits, the caller of the "fitted" quantizer must feed that error back. In all other cases, values are rounded
-    to nearest, or without bias if `dither_seed` is given.
+    Under 8 bits, the caller of the "fitted" quantizer must feed that error back. Values are rounded to nearest, or
+    without bias if `dither_seed` is given.
     """
     payload = np.empty(get_encoded_size(len(values), bits), np.uint8) if output is None else output
     floats, codes = split_payload(payload, len(values), bits)
+    dither = _NO_DITHER if dither_seed is None else _DITHER
     if bits == 32:
         floats[:] = values
         values[:] = 0
     elif bits < 8 and quantizer == "fitted":
-        _quantize_to_fit(values, bits, floats, codes)
+        _quantize_to_fit(values, bits, dither, dither_seed or 0, floats, codes)
     else:
-        _quantize_to_peak(values, bits, _NO_DITHER if dither_seed is None else _DITHER, dither_seed or 0, floats, codes)
+        _quantize_to_peak(values, bits, dither, dither_seed or 0, floats, codes)
     return payload
 
 

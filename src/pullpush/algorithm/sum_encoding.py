@@ -47,13 +47,25 @@ def _add_residual(scales: Floats, codes: Bytes, values: Floats) -> None:
                 target[j] += factor * residual[j]
 
 
-def encode_with_feedback(values: Floats, bits: int, residual: Bytes | None, next_residual: Bytes) -> Bytes:
+def needs_dither(term_count: int, *, is_aggregate: bool, has_residual: bool) -> bool:
+    """Returns whether a sum of `term_count` rounded terms must be rounded with dither, despite its error feedback.
+
+    Rounding to nearest puts a sum back on the lattice of its largest term, and so removes a small term as a whole. A
+    site sum has another lattice than its terms, so its residual serves as a dither. An aggregate's residual does not:
+    see journal/bugs/wrong-1002-small-site-rounded-away.md.
+    """
+    return term_count > 1 and (is_aggregate or not has_residual)
+
+
+def encode_with_feedback(
+    values: Floats, bits: int, residual: Bytes | None, next_residual: Bytes, dither_seed: int | None = None
+) -> Bytes:
     """Returns the payload of `values` plus the parent round's `residual`, and writes its error to `next_residual`.
 
     Overwrites `values`. `residual` and `next_residual` may be the same array.
     """
     if residual is not None:
         _add_residual(*split_payload(residual, len(values), RESIDUAL_BITS), values)
-    payload = encode(values, bits)
+    payload = encode(values, bits, dither_seed=dither_seed)
     encode(values, RESIDUAL_BITS, output=next_residual)
     return payload

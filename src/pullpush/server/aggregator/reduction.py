@@ -19,7 +19,7 @@ from pullpush.algorithm.codec import (
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.settings import ResolvedSettings
-from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
+from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback, needs_dither
 from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.messages import ReducePlan
 from pullpush.protocol.records import AttemptId
@@ -199,8 +199,8 @@ class ParameterReduction(Reduction):
 
     def _encode_segment(self, values: Floats, blocks: slice, bits: int, stage: int) -> Bytes:
         """Quantizes `values`. `stage` is 0 for the aggregate, and 1 plus the source's index for a site sum."""
+        seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * blocks.start
         if self.residuals is None:
-            seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * blocks.start
             return encode(values, bits, "peak", dither_seed=seed)
         block_size = get_encoded_size(BLOCK_SIZE, RESIDUAL_BITS)
 
@@ -209,7 +209,11 @@ class ParameterReduction(Reduction):
             return payload[blocks.start * block_size : blocks.stop * block_size]
 
         residual = select_segment(self.parent_residuals) if self.parent_residuals else None
-        return encode_with_feedback(values, bits, residual, select_segment(self.residuals))
+        term_count = len(self._payloads if stage else self.summing_sources)
+        has_dither = needs_dither(term_count, is_aggregate=not stage, has_residual=residual is not None)
+        return encode_with_feedback(
+            values, bits, residual, select_segment(self.residuals), seed if has_dither else None
+        )
 
 
 def _count_values(blocks: slice) -> int:
