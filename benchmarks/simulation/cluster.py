@@ -282,7 +282,8 @@ class Simulation:
     def _quantize_values(self, values: Floats, bits: int, sender: int, term_count: int) -> Floats:
         seed = self.round_number * 64 + sender
         if self.settings.has_sum_feedback:
-            has_dither = needs_dither(term_count, is_aggregate=not sender, has_residual=sender in self._sum_residuals)
+            term_bits = self.settings.upload_bits if sender else self.settings.site_sum_bits
+            has_dither = needs_dither(bits, term_bits, term_count, has_residual=sender in self._sum_residuals)
             empty_residual = np.zeros(get_encoded_size(len(values), RESIDUAL_BITS), np.uint8)
             residual = self._sum_residuals.setdefault(sender, empty_residual)
             return decode(

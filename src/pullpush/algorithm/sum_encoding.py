@@ -47,14 +47,14 @@ def _add_residual(scales: Floats, codes: Bytes, values: Floats) -> None:
                 target[j] += factor * residual[j]
 
 
-def needs_dither(term_count: int, *, is_aggregate: bool, has_residual: bool) -> bool:
-    """Returns whether a sum of `term_count` rounded terms must be rounded with dither, despite its error feedback.
+def needs_dither(bits: int, term_bits: int, term_count: int, *, has_residual: bool) -> bool:
+    """Returns whether a sum of `term_count` terms of `term_bits` needs dither at `bits`, despite its error feedback.
 
     Rounding to nearest puts a sum back on the lattice of its largest term, and so removes a small term as a whole. A
-    site sum has another lattice than its terms, so its residual serves as a dither. An aggregate's residual does not:
-    see journal/bugs/wrong-1002-small-site-rounded-away.md.
+    residual prevents that only if the terms have a finer lattice: see
+    journal/bugs/wrong-1002-small-site-rounded-away.md.
     """
-    return term_count > 1 and (is_aggregate or not has_residual)
+    return term_count > 1 and (term_bits <= bits or not has_residual)
 
 
 def encode_with_feedback(

@@ -210,7 +210,8 @@ class ParameterReduction(Reduction):
 
         residual = select_segment(self.parent_residuals) if self.parent_residuals else None
         term_count = len(self._payloads if stage else self.summing_sources)
-        has_dither = needs_dither(term_count, is_aggregate=not stage, has_residual=residual is not None)
+        term_bits = self._settings.upload_bits if stage else self._settings.site_sum_bits
+        has_dither = needs_dither(bits, term_bits, term_count, has_residual=residual is not None)
         return encode_with_feedback(
             values, bits, residual, select_segment(self.residuals), seed if has_dither else None
         )
