@@ -113,6 +113,13 @@ def test_newest_complete_evaluator_decides_by_its_own_values():
     assert judge([rejecting[0], passing[1]]).state == "incomplete"
 
 
+def test_evaluator_with_another_metric_does_not_supersede_a_rejection():
+    """WRONG-1101"""
+    for started_at in (0.5, 2.0):
+        norms = create_series([0, 0], started_at, metrics={"weight_norm": 1}, class_accuracies=[])
+        assert judge([*create_series([0.9, 0.5]), *norms]).state == "rejected"
+
+
 @given(st.sets(st.integers(0, 200)), st.integers(0, 200), st.integers(1, 30))
 def test_evaluating_the_missing_rounds_leaves_no_gap(evaluated_rounds, last_round, interval):
     missing_rounds = list_missing_rounds(evaluated_rounds, last_round, interval)

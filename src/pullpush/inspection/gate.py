@@ -63,7 +63,15 @@ def select_model(
     gaps = [_find_gap(series, settings, last_round, interval) for series in all_series]
     if None not in gaps:
         return last_round, Verdict("incomplete", next(filter(None, gaps), "no round has been evaluated"))
-    series = all_series[gaps.index(None)]
+    # An evaluator supersedes only those with the same metric, and a rejection under any metric stands.
+    complete = [series for series, gap in zip(all_series, gaps, strict=True) if gap is None]
+    newest = {series[0].name: series for series in reversed(complete)}
+    selections = [_select_from_series(series, settings, interval, use_best) for series in newest.values()]
+    return next((selection for selection in selections if not selection[1].is_accepted), selections[0])
+
+
+def _select_from_series(series: _Series, settings: GateSettings, interval: int, use_best: bool) -> tuple[int, Verdict]:
+    last_round = max(series)
     best = _find_best(series)
     best_problem = _find_shortfall(best, series[0], settings)
     if use_best:

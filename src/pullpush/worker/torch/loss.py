@@ -1,13 +1,12 @@
 """The adjusted loss as a PyTorch criterion."""
 
-from collections.abc import Callable
-
 import torch
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 from torch.utils._pytree import tree_map_only
 
 from pullpush.algorithm.adjusted_loss import compute_adjustment
+from pullpush.worker.torch.criteria import Criterion, check_criterion, convert_to_cross_entropy
 
 
 class AdjustedLoss(nn.Module):
@@ -18,12 +17,15 @@ class AdjustedLoss(nn.Module):
     Without them, the model is trained for equally frequent classes. `worker_count`, the size of the fleet, adds a
     margin that gains accuracy with more than 16 workers.
 
+    Label smoothing, in the criterion or in the targets, is uniform for the plain logits and not for the adjusted ones.
+    Raises ConfigError for a criterion that cannot be adjusted.
+
     The offsets are the logit adjustment of Menon et al. (2021, arXiv:2007.07314).
     """
 
     def __init__(
         self,
-        criterion: Callable[[Tensor, Tensor], Tensor],
+        criterion: Criterion,
         class_counts: ArrayLike,
         reference_counts: ArrayLike | None = None,
         *,
@@ -35,6 +37,8 @@ class AdjustedLoss(nn.Module):
         offsets, self._margin = compute_adjustment(class_counts, reference_counts, worker_count=worker_count)
         self._offsets = torch.from_numpy(offsets)
         self._classes = torch.arange(len(offsets))
+        if convert_to_cross_entropy(criterion) is None:
+            check_criterion(criterion, len(offsets))
 
     def forward(self, logits: Tensor, targets: Tensor) -> Tensor:
         """Returns the criterion of the adjusted logits. `targets` holds class indices or class probabilities."""
@@ -48,5 +52,11 @@ class AdjustedLoss(nn.Module):
         else:
             is_target = targets.unsqueeze(1) == self._classes.view(class_axis_shape)
             target_probabilities = is_target.to(torch.get_default_dtype())
-        adjustment = self._offsets.view(class_axis_shape) - self._margin * target_probabilities
-        return self.criterion(logits + adjustment, targets)
+        offsets = self._offsets.view(class_axis_shape)
+        logits = logits + (offsets - self._margin * target_probabilities)
+        if targets.ndim == logits.ndim:  # The part that all classes share is smoothing, as from timm's Mixup.
+            floor = targets.amin(1, keepdim=True)
+            targets = targets + floor * (len(offsets) * offsets.softmax(0) - 1)
+        if (cross_entropy := convert_to_cross_entropy(self.criterion)) is None:
+            return self.criterion(logits, targets)
+        return cross_entropy.compute_loss(logits, targets, offsets)
