@@ -26,7 +26,7 @@ which covers one that was down, returns empty, or has lost the file. The file is
 - **Round 0**, which has the frozen tensors.
 - **Everything since the second newest snapshot.** The newest may not be on the disk yet. A replica that needs a deleted round can then always [skip](snapshot-catch-up.md). Each replica checks this against its own head.
 - **What an audit can name.** A worker that returns is audited for its last round before the absence, however old. An earlier prototype deleted a prefix. One dead worker among 256 would then either stop the deletion for the night,
-  or let an attacker escape an audit by staying away. So the decision is a set of ranges, without the leader's `auditable_rounds` and the files of their parents. Sets merge by union, in any order.
+  or let an attacker escape an audit by staying away. So the decision is a set of ranges, from which each replica removes the rounds that [its copy of the rule's state](bugs/hang-1011-audited-run-cannot-free-full-disk.md) can name, and the files of their parents. Sets merge by union, in any order.
 
 ## Deleted is not missing
 

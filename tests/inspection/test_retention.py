@@ -144,10 +144,13 @@ def test_worker_whose_snapshot_is_deleted_while_it_joins_takes_a_newer_one(tmp_p
 
 
 def test_last_rounds_of_an_absent_worker_stay_for_an_audit(tmp_path):
+    """HANG-1011: the deletion needs no leader, which a run with a full disk lacks."""
     with start_mock_fleet(tmp_path / "run") as fleet:
         fleet.run_rounds(20)
         fleet.stop_worker(4)
         fleet.run_rounds(44)
+        for coordinator in fleet.cluster.config.get_servers("coordinator"):
+            fleet.cluster.processes[coordinator.name].kill()
         fleet.client.archive(tmp_path / "archive", keep_rounds=1)
         deleted = retention_files.read_retention(list_stores(fleet.cluster)[0]).list_rounds()
     assert set(range(21, 48)) <= deleted and deleted.isdisjoint(range(16, 21))

@@ -3,10 +3,9 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
-from pullpush.client.operations import call_leader
 from pullpush.client.reader import RunReader
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.errors import IntegrityError, UnavailableError
@@ -25,12 +24,6 @@ if TYPE_CHECKING:  # The module loads Numba, which reading records does not need
 
 _IDLE_SECONDS = 30.0
 """Timeout of a deletion request, for which a replica may have to delete thousands of files."""
-
-
-def list_deletable_rounds(slicing: Slicing, verified_round: int, auditable_rounds: Iterable[int]) -> set[int]:
-    """Returns the rounds before `verified_round`, except each auditable round and those that rebuild its parent."""
-    needed = (range(slicing.get_snapshot_round(number - 1), number + 1) for number in auditable_rounds)
-    return set(range(1, verified_round)).difference(*needed)
 
 
 class RoundDeleter:
@@ -52,26 +45,25 @@ class RoundDeleter:
         """
         from pullpush.storage.verification import verify_rounds
 
-        head_round, auditable_rounds = records[-1].round, []
         if self._reader.is_reading_directories:
             raise UnavailableError("only running replicas delete rounds, and none answers")
-        if slicing.manifest.settings.get("algorithm.rule") == "audited":
-            status = self._reader.run_coroutine(call_leader(self._reader.get_transport(), routes.RUN_STATUS, None))
-            if not (status.head and status.audits):
-                raise UnavailableError("the leader does not know yet which rounds an audit can need")
-            head_round, auditable_rounds = min(head_round, status.head.round), status.audits.auditable_rounds
+        head_round = records[-1].round
         first_kept_round = slicing.get_snapshot_round(max(head_round + 1 - self._kept_round_count, 0))
-        last_round = min(slicing.get_deletion_limit(head_round), first_kept_round)
-        # This archive replaces an earlier one only if it is verified as far, since it must have all deleted rounds.
+        first_kept_round = min(slicing.get_deletion_limit(head_round), first_kept_round)
         view = self._reader.run_coroutine(self._reader.replicas.read_view())
         known = merge_retentions(status.retention for status in view.valid.values())
         if known.verified.round >= len(records) or records[known.verified.round].commit.id != known.verified:
             known = NO_RETENTION
-        deleted_rounds = list_deletable_rounds(slicing, last_round, auditable_rounds)
-        for number in sorted(deleted_rounds.difference(known.list_rounds())):
+        # This archive replaces an earlier one only if it is verified as far, since it must have all deleted rounds.
+        last_round = max(first_kept_round, known.verified.round)
+        ranges = list_ranges(known.list_rounds().union(range(1, first_kept_round)))
+        move_count = known.move_count + (known.archive not in ("", self._archive))
+        retention = Retention(records[last_round].commit.id, self._archive, ranges, move_count)
+        if not ranges or retention == self._sent:
+            return
+        for number in sorted(retention.list_rounds() - known.list_rounds()):  # Replicas keep those that audits need.
             if number <= self._verified_round and not is_round_intact(self._store, slicing, records[number]):
                 raise IntegrityError(f"round {number} in {self._store.location} was damaged after its verification")
-        last_round = max(last_round, known.verified.round)
         if last_round > self._verified_round:
             rounds = range(self._verified_round, last_round + 1)
             if self._store.read_records(rounds) != list(records[rounds.start : rounds.stop]):
@@ -79,15 +71,9 @@ class RoundDeleter:
             run_read, verified = self._reader.run_read, records[: rounds.stop]
             deque(verify_rounds(run_read, slicing, verified, [self._store], is_archive=True, first=rounds.start), 0)
             self._verified_round = last_round
-        ranges = list_ranges(deleted_rounds | known.list_rounds())
-        move_count = known.move_count + (known.archive not in ("", self._archive))
-        if (
-            ranges
-            and (retention := Retention(records[last_round].commit.id, self._archive, ranges, move_count)) != self._sent
-        ):
-            check_pinned_paths()
-            self._reader.run_coroutine(self._send_retention(retention))
-            self._sent = retention
+        check_pinned_paths()
+        self._reader.run_coroutine(self._send_retention(retention))
+        self._sent = retention
 
     async def _send_retention(self, retention: Retention) -> None:
         """Sends `retention` to at least a majority of the replicas, from which the other replicas copy it."""

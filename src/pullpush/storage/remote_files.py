@@ -22,7 +22,7 @@ from pullpush.paths import parse_path
 OBJECT_STORE_SCHEMES = "s3", "s3a", "gs", "gcs", "az", "abfs", "abfss"
 """The file systems that replace a file atomically and need no directories. fsspec's others overwrite in place."""
 _URL_PATTERN = re.compile(r"(?P<scheme>[a-z][a-z0-9+.-]*)://(?P<user>[^/?#]*@)?(?P<path>[^?]*)(?P<query>\?.*)?", re.I)
-_SECRET_PATTERN = re.compile(r"(://)(?:[^/?#]*@)?([^?]*)(\?.*)?", re.DOTALL)
+_SECRET_PATTERN = re.compile(r"(?<=://)[^/?#]*@|\?.*", re.DOTALL)
 _TIMEOUT_SECONDS = 30.0
 _BYTES_PER_SECOND = 2**18
 """The rate by which a call's timeout grows with its size. fsspec reports no progress for an idle timeout."""
@@ -35,13 +35,14 @@ _logger = logging.getLogger(__name__)
 
 def _remove_secrets(text: str) -> str:
     """Removes the user and the query of a URL in `text`. A query may be decoded, so all text after it is removed."""
-    return _SECRET_PATTERN.sub(r"\1\2", text)
+    return _SECRET_PATTERN.sub("", text)
 
 
 def _filter_log_record(record: logging.LogRecord) -> bool:
     """Removes the secrets from fsspec's messages. The `repr` of an HTTP error also has the request's headers."""
-    record.msg = _remove_secrets(str(record.msg))
-    if isinstance(record.args, tuple):
+    if not record.args:
+        record.msg = _remove_secrets(str(record.msg))
+    elif isinstance(record.args, tuple):
         record.args = tuple(
             _remove_secrets(str(value)) if isinstance(value, str | Exception) else value for value in record.args
         )
