@@ -67,7 +67,11 @@ def test_init_gives_auditors_the_rule_a_free_port_and_a_bundle(tmp_path):
         ("audit", 7400, "b"),
     ]
     assert (config.credentials_directory / "auditor-auditor-1.pem").exists()
-    run_pullpush("init", tmp_path / "next", "--template", tmp_path / "cluster.toml", "--", *SCRIPT)
+    template = tmp_path / "cluster.toml"  # Nothing shows that this run never started, and so convicted no host.
+    arguments = "init", tmp_path / "next", "--template", template, "--", *SCRIPT
+    assert "set run.revoked_workers = []" in run_pullpush(*arguments, expected_code=2).stderr
+    template.write_text(template.read_text().replace("[run]\n", "[run]\nrevoked_workers = []\n"))
+    run_pullpush(*arguments)
     assert Config.load(tmp_path / "next" / "cluster.toml").auditors == config.auditors
 
 

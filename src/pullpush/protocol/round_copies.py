@@ -8,6 +8,8 @@ from functools import cached_property
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 
 _MAX_DESCRIBED_RANGE_COUNT = 3
+_MAX_CATCH_UP_READ_COUNT = 4
+"""Bounds the wait for a replica that is behind. Each read takes up to 2 s, and all must fit into one request."""
 
 
 def list_ranges(rounds: Iterable[int]) -> tuple[tuple[int, int], ...]:
@@ -124,6 +126,8 @@ async def read_round_copies(
     """
     view = await read_view(None)
     settled_round = view.newest_head.round if view.newest_head else -1
-    if any(status.head_round < settled_round for status in view.valid.values()):
+    for _ in range(_MAX_CATCH_UP_READ_COUNT):
+        if all(status.head_round >= settled_round or status.problem for status in view.ready.values()):
+            break
         view = await read_view(settled_round)
     return view, RoundCopies.from_view(view, settled_round)
