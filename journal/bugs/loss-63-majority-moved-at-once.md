@@ -13,7 +13,7 @@ One ready replica no longer ends that wait, since it may have been cut off.
 
 **A gap.** The retester of recovery moved the hosts in two edits. The first replacement copied c's rounds, and then counted as a copied directory. After an edit, an empty replica now copies nothing until it has a proof.
 
-**Limit.** Moving two hosts without their directories while the third has lost its disk and bundle looks like a new run. It gives up every copy of a round, which the threat model excludes.
+**Limit.** Moving two hosts without their directories while the third has lost its disk and bundle looks like a new run. That was later fixed as [LOSS-1004](loss-1004-moves-start-a-new-run.md).
 
 **Test.** `test_edit_that_moves_two_of_three_replicas_*` and `test_replacement_without_a_proof_*` in `tests/cli/test_former_hosts.py`.
 

@@ -69,6 +69,28 @@ def test_resumption_from_before_the_move_does_not_end_the_wait(moved_file):
     assert "after round 5" in find_proof_problem(config, RECORDS[5], [0, None, None], Resumption(7, 5, 0, frozenset()))
 
 
+@pytest.mark.parametrize(
+    ("moved_count", "head", "ready_move_counts", "must_wait"),
+    [
+        pytest.param(2, None, [None, None, None], True, id="two moved, the third emptied"),
+        pytest.param(1, RECORDS[5], [None, None, 0], True, id="one moved, one emptied, the third may lag"),
+        pytest.param(1, RECORDS[5], [None, 0, 0], False, id="one moved"),
+        pytest.param(0, RECORDS[5], [None, None, 0], False, id="two emptied"),
+        pytest.param(1, None, [None, None, None], False, id="one moved before the start"),
+    ],
+)
+def test_emptied_replica_is_no_proof_against_a_former_host(
+    tmp_path, init_options, moved_count, head, ready_move_counts, must_wait
+):
+    """LOSS-1004"""
+    path = tmp_path / "night" / "cluster.toml"
+    hosts = ",".join(f"{'old' if index < moved_count else 'kept'}-{index}" for index in range(3))
+    run_command("init", path, "--servers", f"a={hosts}", *init_options[2:])
+    host = rename_hosts(path, "old-", "new-").servers["replica-0"].host
+    problem = find_proof_problem(Config.load(path.parent / "bundles" / host / "cluster.toml"), head, ready_move_counts)
+    assert ("may have rounds on" in (problem or "")) if must_wait else problem is None
+
+
 @contextlib.contextmanager
 def create_deployment(tmp_path, hosts):
     """Yields the operator's cluster file. Every server has a port of its own, so it can move to any host."""

@@ -4,7 +4,7 @@ An old or empty disk looks like a current one, so a replica's own disk proves no
 
 1. Every majority includes a replica that is ready.
 2. Every replica has answered, including any that was added but does not count yet. This is no proof if a head marker
-   names a round that no replica has now, or if most replicas have moved to new hosts without their directories.
+   names a round that no replica has now, or if most replicas have new directories and one of those has moved.
 3. The commit log is a witness of the head, one other replica is ready, and no head marker names a missing round.
 """
 
@@ -50,16 +50,19 @@ def list_unproven_moves(view: ReplicaView, min_move_count: int = 0) -> list[str]
         if spec.name == name
     }
     moved_names = [name for name, count in counts.items() if count > (head.get_move_count(name) if head else 0)]
-    # Round 0 waits for every replica, and no round follows the final round, so in both cases one unmoved replica is
-    # proof enough.
-    if (head is None or head.commit.is_final) and len(moved_names) < len(view.replica_sets.names):
+    # No round follows the final round, so one unmoved replica is proof enough. Without a head it is none, although
+    # round 0 waits for every replica: an emptied disk looks like one from before round 0.
+    if head and head.commit.is_final and len(moved_names) < len(view.replica_sets.names):
         return []
     names = sorted(
         name
         for name in moved_names
         if (ready_count := view.statuses[name].ready_move_count) is None or ready_count < counts[name] - 1
     )
-    return [] if view.replica_sets.intersects_every_majority(view.replica_sets.names.difference(names)) else names
+    proven_names = view.replica_sets.names.difference(names)
+    if head or view.server_list.servers:  # The run has started, so a new directory may have replaced a round's copy.
+        proven_names = frozenset(name for name in proven_names if view.statuses[name].ready_move_count is not None)
+    return [] if view.replica_sets.intersects_every_majority(proven_names) else names
 
 
 def _describe_moves(view: ReplicaView, min_move_count: int) -> str:
@@ -78,6 +81,12 @@ def has_announced_address(view: ReplicaView, name: str) -> bool:
     """
     lists = [status.server_list for status in view.valid.values()]
     return len({tuple(spec for spec in other.moves if spec.name == name) for other in lists}) <= 1
+
+
+def can_confirm_claim(view: ReplicaView, name: str) -> bool:
+    """Returns whether every majority with replica `name` has one of the other replicas of `view`, or has no other."""
+    peer_names = view.current_statuses.keys() - {name}
+    return view.replica_sets.intersects_every_majority(peer_names) or view.replica_sets.names <= peer_names | {name}
 
 
 def describe_wait(view: ReplicaView) -> str:
