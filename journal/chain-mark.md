@@ -28,7 +28,7 @@ The marks of all a host's indices now count. A spare that has never trained has 
 
 ## What remains
 
-The mark does not protect readers, which can get an older head from the old disks, and it needs the workers' disks. It stops no fork if 2Q <= N + f. A commit that the workers had only
-verified, with no later round, is marked only on those that verified it.
+The mark does not protect readers, which can get an older head from the old disks, and it needs the workers' disks. It stops no fork if 2Q <= N + f. A commit with no later round is
+marked only on the workers that had begun to download it; [LOSS-5](bugs/loss-5-added-replicas-forgotten.md#a-round-that-no-worker-had-verified) has that case.
 
 **Test.** tests/server/test_chain_mark.py restores old and empty disks under restarted workers, and ends the wait with the newer disks and with `resume`.

@@ -5,6 +5,7 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 
@@ -12,6 +13,7 @@ from harness.clusters import start_array_cluster
 from pullpush import ArrayWorker, Client
 from pullpush.config import RunSettings
 from pullpush.errors import UnavailableError
+from pullpush.worker.committed_model import CommittedModel
 from tests.cli.commands import wait_until
 from tests.server.test_correction_files import TENSORS, train_rounds
 
@@ -76,6 +78,61 @@ def test_restarted_workers_wait_for_their_round_or_for_a_resume(tmp_path, old_ro
             assert head.round == (old_round or 0) + 1
         else:
             assert (head.round, head.parent_attempt) == (6, expected.attempt)
+
+
+def wait_for_commit_or_refusal(cluster, round_number):
+    """Starts two workers for one round, and returns the head once they have committed it or refused the history."""
+    training = ThreadPoolExecutor(1).submit(train_rounds, cluster, 1)
+    with Client(cluster.config) as client:
+        wait_until(lambda: training.done() or "this history lacks: 0, 1" in read_reason(client))
+        head = client.get_head()
+        if not training.done():
+            client.resume(round_number - 1)
+        training.result()
+    return head
+
+
+def interrupt_round(cluster, monkeypatch, owner, method_name):
+    """Runs one round in which each worker delivers, and then ends in `owner.method_name`. Returns the new head."""
+
+    def deliver_update(worker):
+        with pytest.raises(KeyboardInterrupt):
+            worker.finish_round(10, 1.0)
+
+    with contextlib.ExitStack() as stack, Client(cluster.config) as client:
+        executor = stack.enter_context(ThreadPoolExecutor(2))
+        workers = list(executor.map(lambda index: ArrayWorker(TENSORS, cluster.config.path, index=index), range(2)))
+        for worker in workers:
+            number = stack.enter_context(worker).begin_round().number
+            worker.parameters += 7
+        stack.enter_context(monkeypatch.context()).setattr(owner, method_name, Mock(side_effect=KeyboardInterrupt))
+        list(executor.map(deliver_update, workers))
+        wait_until(lambda: client.get_head().round == number)
+        return client.get_head()
+
+
+@pytest.mark.parametrize(
+    "method_name",
+    [
+        pytest.param("_replay_commits", id="during the download"),
+        pytest.param(
+            "advance_to",
+            id="before the announcement",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="LOSS-5: no process knows that the round was committed"
+            ),
+        ),
+    ],
+)
+def test_round_whose_workers_ended_after_their_uploads_is_not_committed_again(tmp_path, monkeypatch, method_name):
+    """In the second case, every disk is as after a power loss before the commit, after which the run must go on."""
+    with start_array_cluster(tmp_path / "run", TENSORS, RUN, worker_count=2) as cluster:
+        train_rounds(cluster, 1)
+        swap_server_disks(cluster, save_to=tmp_path / "old")
+        exposed = interrupt_round(cluster, monkeypatch, CommittedModel, method_name)
+        swap_server_disks(cluster, restore_from=tmp_path / "old")
+        head = wait_for_commit_or_refusal(cluster, exposed.round)
+    assert head.round < exposed.round or head.commit.model_hash == exposed.commit.model_hash
 
 
 def test_status_names_running_workers_that_have_verified_a_lost_round(tmp_path):

@@ -1,4 +1,4 @@
-"""The newest commit that a worker has verified, kept across restarts. See journal/chain-mark.md."""
+"""The newest commit that a worker has begun to download, kept across restarts. See journal/chain-mark.md."""
 
 import asyncio
 import contextlib

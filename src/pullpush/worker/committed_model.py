@@ -56,6 +56,8 @@ class CommittedModel:
                 return self._load_snapshot(reply)
             commits = [current, *(commit for commit in reply.commits if commit.round > current.round)]
             is_included = False
+        if head in commits[1:]:  # Readers may have `head` already, and this process may end during the download.
+            self._mark.save_commit(head, self._connection.announcement)
         try:
             self._replay_commits(commits, is_included)
         except SupersededError:
