@@ -7,6 +7,6 @@ two etcd members evicted each other.
 
 **Fix.** A coordinator calls its own address every 2 s, and an etcd member before it joins. If another process answers, it takes no
 part. No answer proves nothing, because a host behind NAT may not reach its own address. The old replica and aggregator need no
-check, since every request for them goes to the new machine.
+check, since every request for them goes to the new machine. That was wrong for the replica; see [machine-identity.md](../machine-identity.md).
 
 **Test.** `test_server_whose_address_leads_to_its_replacement_takes_no_part`.

@@ -39,7 +39,7 @@ So an entry without a name rules that out, and one with a name needs the learner
 Measured on one machine, once each: the power loss added 7.8 s to a round before the learner existed, 7.1 s after, and 21 s with five members. The lost host refused connections; one that drops packets costs several timeouts of 3 s more.
 
 **Limits.** A rebooted host's replica needs both peers for its proof, so the second failure still pauses the run if it comes before that replica is ready. If the learner's process also dies between its publication and its promotion, the run waits as before. The pending change can also be the survivor's own removal, by a second machine that starts under its name while it still runs. A fork then needs
-a cut within that round trip, and a peer that still resolves the name to the old machine.
+a cut within that round trip, and a peer that still resolves the name to the old machine. That happened, and was fixed, as [LOSS-1001](loss-1001-same-name-host-forks-run.md).
 
 **Tests.** `test_two_members_regain_a_quorum_after_a_failure_during_a_rejoin`, `tests/cli/test_etcd_succession.py`, and the fault kinds "power loss beside rejoining etcd", in which the failed host takes its replica with it.
 

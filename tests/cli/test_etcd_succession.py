@@ -25,6 +25,8 @@ def create_views(survivor_ids, voter_ids, *learners, cluster_id="run"):
         pytest.param(create_views("b", "ab", cluster_id="old"), None, id="the run has left the cluster"),
         pytest.param(create_views("b", "ab", LEARNER), None, id="the learner may have been promoted"),
         pytest.param(create_views("b", "abcd") | create_views("c", "abce"), None, id="a list is outdated"),
+        pytest.param({"etcd-b": create_views("b", "ab")["etcd-b"]._replace(leaving_ids={"c"})}, "etcd-b", id="c left"),
+        pytest.param({"etcd-b": create_views("b", "ab")["etcd-b"]._replace(leaving_ids={"b"})}, None, id="b may leave"),
         pytest.param(create_views("c", "ab"), None, id="the survivor was removed"),
     ],
 )

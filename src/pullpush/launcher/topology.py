@@ -14,7 +14,7 @@ from pullpush.config import Config, Role, ServerSpec, get_worker_name
 from pullpush.errors import ConfigError
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.server.replica.volatile_state import DESCRIPTOR_VARIABLE
-from pullpush.transport.credentials import HOST_VARIABLE, OPERATOR, Identity
+from pullpush.transport.credentials import HOST_VARIABLE
 
 REPLICA_COUNT = 3
 MIN_WORKER_NICENESS = 10
@@ -76,14 +76,6 @@ def create_server_process(config: Config, name: str, log_path: Path | None) -> M
     if config.servers[name].role == "replica":
         process.attach_anonymous_file(DESCRIPTOR_VARIABLE)
     return process
-
-
-def get_replica_client_identity(config: Config, member: ServerSpec) -> Identity:
-    """Returns the identity with which an etcd member calls the replicas: a local server's, or the operator's."""
-    local_servers = (
-        server for server in config.servers.values() if server.host == member.host and server.role != "etcd"
-    )
-    return next((Identity(server.role, server.name) for server in local_servers), OPERATOR)
 
 
 def get_worker_indices(config: Config) -> dict[str, list[int]]:

@@ -11,6 +11,7 @@ from pullpush.protocol.batch_norm import BatchNormReport, StatisticsPlan
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
+from pullpush.protocol.name_claims import NameClaim
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
 from pullpush.protocol.retention import NO_RETENTION, Retention
 from pullpush.protocol.roster import Revocation
@@ -290,6 +291,8 @@ class Acknowledgement(Struct, frozen=True):
     """A random id that changes on a restart, in which the replica may have lost its disk."""
     moves: tuple[ServerSpec, ...] = ()
     """The replica's `ServerList.moves`, which show whether another reply is from a replaced host."""
+    claims: tuple[NameClaim, ...] = ()
+    """Its `ServerList.claims`, which show the same for a host with an unchanged name. They include its own claim."""
 
 
 class RunFailure(Struct, frozen=True):
@@ -349,6 +352,8 @@ class ReplicaStatus(Struct, frozen=True):
     server_list: ServerList = ServerList()
     listed_servers: tuple[ServerSpec, ...] = ()
     """The replicas and etcd members that the replica knows. Its own entry has the address with which it started."""
+    claim: NameClaim | None = None
+    """The claim with which the replica was last ready since its `pullpush server` started, if any."""
     ready_move_count: int | None = None
     """The `move_count` of the replica's entry when its directory was last ready, or None if it never was."""
     marked_position: tuple[int, int] | None = None

@@ -10,11 +10,16 @@ from pullpush.errors import UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
 from pullpush.protocol.messages import ReplicaStatus, RunFailure
+from pullpush.protocol.name_claims import is_superseded
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 
-_REPLACED_PROBLEM = "answers from an outdated address; stop it there, and start it from its newest bundle"
+_MOVED_PROBLEM = "answers from an outdated address; stop it there, and start it from its newest bundle"
+SUPERSEDED_PROBLEM = (
+    "answers from a machine that another has replaced under the same name; stop it, or restart its servers if the "
+    "other machine is gone"
+)
 
 _Value = TypeVar("_Value")
 
@@ -129,11 +134,12 @@ def _find_resumption(
     return None if statuses else NO_RESUMPTION
 
 
-def _is_replaced(name: str, status: ReplicaStatus, server_list: ServerList) -> bool:
-    """Returns whether replica `name` answered from another address than the one in `server_list`."""
-    return any(
-        spec.address != server_list.resolve_entry(spec).address for spec in status.listed_servers if spec.name == name
-    )
+def _describe_replacement(name: str, status: ReplicaStatus, server_list: ServerList) -> str | None:
+    """Returns the problem if replica `name` answered from another address or machine than that in `server_list`."""
+    own_entries = (spec for spec in status.listed_servers if spec.name == name)
+    if any(spec.address != server_list.resolve_entry(spec).address for spec in own_entries):
+        return _MOVED_PROBLEM
+    return SUPERSEDED_PROBLEM if is_superseded(status.claim, server_list.claims) else None
 
 
 def _list_replica_names(status: ReplicaStatus) -> set[str]:
@@ -164,11 +170,11 @@ class ReplicaView:
         self.statuses = dict(statuses)
         lists = [status.server_list for status in statuses.values()] or [ServerList()]
         self.server_list = functools.reduce(ServerList.merge_list, lists)
-        self._replaced_names = {name for name in statuses if _is_replaced(name, statuses[name], self.server_list)}
+        problems = {name: _describe_replacement(name, status, self.server_list) for name, status in statuses.items()}
+        self._replaced = {name: problem for name, problem in problems.items() if problem}
         """Replicas that answered from a replaced host. They count as absent, as they lack the replacement's rounds."""
-        statuses = self._current_statuses = {
-            name: status for name, status in statuses.items() if name not in self._replaced_names
-        }
+        statuses = {name: status for name, status in statuses.items() if name not in self._replaced}
+        self.current_statuses = statuses
         stored = {status.resumption for status in statuses.values()} - {NO_RESUMPTION}
         self.overtaken_generations = {other.generation for other in stored if _is_overtaken(config, statuses, other)}
         """The generations of the resumptions that are void, because a majority committed rounds without them."""
@@ -255,7 +261,7 @@ class ReplicaView:
     @property
     def may_be_overtaken(self) -> bool:
         """Whether the absent replicas could show that `resumption` is void."""
-        return _is_overtaken(self._config, self._current_statuses, self.resumption, is_certain=False)
+        return _is_overtaken(self._config, self.current_statuses, self.resumption, is_certain=False)
 
     @property
     def log_id(self) -> LogId:
@@ -324,14 +330,14 @@ class ReplicaView:
 
     def list_absent(self) -> list[str]:
         """Returns the listed replicas that have not answered, or have not read their disks yet."""
-        return sorted(self.listed_names - {name for name, status in self._current_statuses.items() if status.is_loaded})
+        return sorted(self.listed_names - {name for name, status in self.current_statuses.items() if status.is_loaded})
 
     def describe_remedy(self) -> str:
         """Returns what the operator can do about the absent replicas."""
         if loading := sorted(name for name, status in self.statuses.items() if not status.is_loaded):
             return f"{', '.join(loading)} is still reading its disk"
-        if replaced := ", ".join(sorted(self._replaced_names)):
-            return f"{replaced} {_REPLACED_PROBLEM}"
+        if self._replaced:
+            return "; ".join(f"{name} {problem}" for name, problem in sorted(self._replaced.items()))
         remedy = (
             f"if that replica is permanently lost, `pullpush resume --round {self.resumable_round}` continues without "
             "its rounds"
@@ -358,7 +364,7 @@ class ReplicaView:
         causes = []
         for name in sorted(self.replica_sets.names - self.ready.keys()):
             problem = self.statuses[name].problem if name in self.statuses else "unreachable"
-            causes.append(f"{name}: {_REPLACED_PROBLEM if name in self._replaced_names else problem}")
+            causes.append(f"{name}: {self._replaced.get(name, problem)}")
         return "; ".join(causes)
 
     def _find_majority_value(self, select: Callable[[ReplicaStatus], _Value]) -> _Value | None:

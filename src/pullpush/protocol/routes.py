@@ -87,6 +87,9 @@ PROBE = Route("probe", _AGGREGATOR)
 SERVERS = MessageRoute[ServerList | None, ServerList]("servers", (*_READERS, *_WORKER))
 """Exchanges the `ServerList`. A worker may only read it."""
 
+# Coordinators and replicas
+INSTANCE_ID = MessageRoute[None, str]("instance-id", (*_COORDINATOR, "replica"))
+
 # Coordinators and aggregators
 ECHO = Route("echo", (*_COORDINATOR, *_AGGREGATOR))
 WORKER_TRAFFIC = MessageRoute[None, WorkerTraffic]("worker-traffic", (*_COORDINATOR, *_AGGREGATOR))
@@ -124,7 +127,6 @@ SUBSCRIBERS = MessageRoute[None, set[int]]("subscribers", _COORDINATOR)
 """Returns the workers that are connected to this coordinator."""
 SET_FINDINGS = MessageRoute[ServerFindings, bool]("set-findings", _COORDINATOR)
 """Tells a standby which servers are slow or cut."""
-INSTANCE_ID = MessageRoute[None, str]("instance-id", _COORDINATOR)
 POLL_AUDIT = MessageRoute[AuditorPoll, AuditTask | None]("poll-audit", _AUDITOR)
 REPORT_AUDIT = MessageRoute[AuditReport, bool]("report-audit", _AUDITOR)
 PARDON = MessageRoute[set[int], bool]("pardon", _OPERATOR)
@@ -179,8 +181,10 @@ HOLD_HEAD = MessageRoute[Resumption, int]("hold-head", _OPERATOR)
 RELEASE_HEAD = MessageRoute[Resumption, bool]("release-head", _OPERATOR)
 RESUME = MessageRoute[Resumption, bool]("resume", _OPERATOR)
 RETAIN = MessageRoute[Retention, bool]("retain", _OPERATOR)
-REPLICA_STATUS = MessageRoute[int | None, ReplicaStatus]("status", _READERS)
-LOG_OUTAGE = MessageRoute[None, ReplicaStatus]("log-outage", _READERS)
+REPLICA_STATUS = MessageRoute[int | None, ReplicaStatus]("status", (*_READERS, "etcd"))
+LOG_OUTAGE = MessageRoute[None, ReplicaStatus]("log-outage", (*_READERS, "etcd"))
+LOOK_UP_INSTANCE = MessageRoute[None, str | None]("look-up-instance", (*_COORDINATOR, "replica", "etcd"))
+"""Returns the id of the process that the replica reaches at the caller's address, or None if none answers."""
 RECORDS = MessageRoute[tuple[int, int], list[Record]]("records", _READERS)
 TIMINGS = MessageRoute[None, list[RoundTimings]]("timings", _READERS)
 ADD_EVALUATIONS = MessageRoute[list[bytes], bool]("add-evaluations", _OPERATOR)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import UnavailableError
 from pullpush.protocol.membership import Membership
+from pullpush.protocol.name_claims import NameClaim, merge_claims
 
 
 class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -28,6 +29,8 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
     finish_by: datetime | None = None
     moves: tuple[ServerSpec, ...] = ()
     """Each server's entry with the highest `revision` that `pullpush init` has written. A move needs no majority."""
+    claims: tuple[NameClaim, ...] = ()
+    """The highest known claim to each replica's name."""
 
     @classmethod
     def from_membership(cls, membership: Membership) -> "ServerList":
@@ -49,14 +52,15 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def get_rank(self) -> tuple[tuple[int, int], bytes]:
         """Orders the lists. The content breaks a tie, which arises if replicas with old disks reuse a position."""
-        return self.position, msgspec.json.encode(replace(self, moves=()))
+        return self.position, msgspec.json.encode(replace(self, moves=(), claims=()))
 
     def merge_list(self, other: "ServerList") -> "ServerList":
-        """Returns the list with the higher rank, and the moves of both."""
+        """Returns the list with the higher rank, and the moves and the claims of both."""
         if other == self or other.authority != self.authority:
             return self
         newest = max(self, other, key=ServerList.get_rank)
-        return newest.add_moves((*self.moves, *other.moves))
+        claims = merge_claims((*self.claims, *other.claims))
+        return replace(newest, claims=claims).add_moves((*self.moves, *other.moves))
 
     def resolve_entry(self, spec: ServerSpec) -> ServerSpec:
         """Returns the newest entry with the name of `spec`. On equal revisions, the committed entry wins."""

@@ -20,7 +20,7 @@ from pullpush.protocol.messages import PROTOCOL_VERSION
 from pullpush.protocol.records import Manifest
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.transport.config_reload import watch_cluster_file
-from pullpush.transport.credentials import Identity, create_tls_context
+from pullpush.transport.credentials import AUTHORITY, Identity, create_tls_context
 from pullpush.transport.known_servers import KnownServers
 from pullpush.transport.resolver import HostResolver
 from pullpush.transport.sockets import create_client_socket
@@ -67,7 +67,7 @@ class Transport:
         self._has_response = False
         self._connect_timeouts: dict[str, float] = {}
         connector = aiohttp.TCPConnector(
-            ssl=create_tls_context(config, identity),
+            ssl=create_tls_context(config, identity, AUTHORITY),
             limit=0,
             resolver=HostResolver(),
             keepalive_timeout=300,

@@ -1,6 +1,7 @@
 """Certificates for mutual TLS. Each process has one file, `<role>-<name>.pem`, with its certificate and key.
 
-etcd has a certificate authority of its own, so no worker's certificate is valid there.
+etcd has a certificate authority of its own, so no worker's certificate is valid there. Replicas accept it too, since
+the members read their statuses.
 """
 
 import os
@@ -57,7 +58,7 @@ class Identity:
 
     @property
     def authority(self) -> str:
-        """The certificate authority that signs this identity and the peers that it trusts."""
+        """The certificate authority that signs this identity."""
         return ETCD_AUTHORITY if self.role in ("etcd", "log") else AUTHORITY
 
     @property
@@ -102,13 +103,19 @@ def get_credentials_path(config: Config, file_name: str) -> Path:
     return path
 
 
-def create_tls_context(config: Config, identity: Identity, *, is_server: bool = False) -> ssl.SSLContext:
-    """Returns a context that presents `identity` and accepts only peers signed by the same authority."""
+def create_tls_context(
+    config: Config, identity: Identity, peer_authority: str | None = None, *, is_server: bool = False
+) -> ssl.SSLContext:
+    """Returns a context that presents `identity`, and accepts the peers of `peer_authority` or of its own authority."""
+    authorities = [peer_authority or identity.authority]
+    if is_server and identity.role == "replica":
+        authorities.append(ETCD_AUTHORITY)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.verify_mode = ssl.CERT_REQUIRED
     path = get_credentials_path(config, identity.file_name)
     try:
-        context.load_verify_locations(get_credentials_path(config, f"{identity.authority}.pem"))
+        for authority in authorities:
+            context.load_verify_locations(get_credentials_path(config, f"{authority}.pem"))
         context.load_cert_chain(path)
     except OSError as error:
         raise ConfigError(f"{path} or its certificate authority cannot be loaded: {error}") from None

@@ -2,10 +2,9 @@
 
 Every bundle has `host.name`. A worker host or spare has `ca.pem` and one certificate, which names the host. An
 aggregator also has the secret `sketch.seed`. A coordinator or replica has both authorities' certificates, its own,
-`log-client.pem` and the initial model. An etcd member has both authorities' certificates and its own, and the
-operator's if its host has no other server. Every server host has `run.id`, by which `server` recognizes its data
-directory, and `versions`, the cluster file as of each `init`. Only the operator's directory has the signing keys
-`ca.key` and `etcd-ca.key`.
+`log-client.pem` and the initial model. An etcd member has both authorities' certificates and its own. Every server
+host has `run.id`, by which `server` recognizes its data directory, and `versions`, the cluster file as of each `init`.
+Only the operator's directory has the operator's certificate and the signing keys `ca.key` and `etcd-ca.key`.
 """
 
 import dataclasses
@@ -24,7 +23,7 @@ from pullpush import files
 from pullpush.config import CLUSTER_FILE_NAME, AuditorSpec, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.file_versions import EARLIER_MOVE_FILE_NAMES, VERSIONS_FILE_NAME, add_counters
-from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
+from pullpush.launcher.topology import get_worker_indices
 from pullpush.storage.data_origin import RUN_ID_FILE_NAME
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import (
@@ -71,7 +70,7 @@ def list_server_credentials(config: Config, server: ServerSpec) -> set[str]:
     if server.role == "aggregator":
         return names | {SKETCH_SEED_FILE}
     if server.role == "etcd":
-        return names | {f"{ETCD_AUTHORITY}.pem", get_replica_client_identity(config, server).file_name}
+        return names | {f"{ETCD_AUTHORITY}.pem"}
     if server.role == "coordinator" and config.auditors:
         names.add(AUDIT_SECRET_FILE)
     return names | {f"{ETCD_AUTHORITY}.pem", ETCD_CLIENT.file_name}
@@ -126,7 +125,7 @@ def is_bundle_file(config: Config) -> bool:
         return False
     if HOST_FILE_NAME in names:
         return True
-    # A host whose only server is an etcd member gets the operator's certificate.
+    # That release gave the operator's certificate to a host whose only server is an etcd member.
     has_member = any(Identity(member.role, member.name).file_name in names for member in config.get_servers("etcd"))
     return OPERATOR.file_name not in names or (has_member and ETCD_CLIENT.file_name not in names)
 

@@ -17,6 +17,8 @@ import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
+import msgspec
+
 from pullpush import files
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
@@ -51,9 +53,12 @@ from pullpush.launcher.etcd.rendezvous import (
 from pullpush.launcher.etcd.start_condition import (
     check_members_agree,
     check_replicas_agree,
+    check_replicas_reach,
     read_replica_view,
 )
+from pullpush.launcher.etcd.succession import remove_member
 from pullpush.logs import log_event
+from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.server_list import check_address
 from pullpush.storage.data_origin import check_run_id
 from pullpush.transport.credentials import Identity
@@ -213,11 +218,11 @@ class EtcdMember:
                     self.config = load_known_config(self.config.path, "etcd")
                 try:
                     if peer := self._find_quorum_peer():
-                        self._check_instance(state)
-                        read_replica_view(self.config, self.spec)
+                        view = read_replica_view(self.config, self.spec)
                         self._check_address()
+                        self._check_instance(state, view)
                         return self._prepare_learner(peer)
-                    self._propose_start()
+                    self._propose_start(state)
                 except PullPushError as error:
                     self._log_change(f"waiting to start etcd: {error}")
                 if states := server.wait_for_start(delay_seconds):
@@ -229,17 +234,18 @@ class EtcdMember:
         """Raises UnavailableError if this member was moved or removed, as of the replicas' last answers."""
         check_address(load_known_config(self.config.path, "etcd"), self.spec)
 
-    def _check_instance(self, state: WaitingState) -> None:
-        """Raises UnavailableError if another machine has this member's address."""
+    def _check_instance(self, state: WaitingState, view: ReplicaView) -> None:
+        """Raises UnavailableError if this member's address leads to another machine, from here or from a replica."""
         if read_waiting_states(self._gateway, [self.spec]).get(self.spec.name, state) != state:
             raise UnavailableError(
                 f"another {self.spec.name} answers at {get_peer_url(self.spec)}; stop this replaced host"
             )
+        check_replicas_reach(self.config, self.spec, msgspec.json.encode(state).decode(), view)
 
     def _find_quorum_peer(self) -> ServerSpec | None:
         return find_quorum_peer(self.config, self.spec, self._gateway)
 
-    def _propose_start(self) -> None:
+    def _propose_start(self, own_state: WaitingState) -> None:
         """Tells every member to start. Raises UnavailableError, naming a server, if that is not safe yet."""
         members = self.config.get_servers("etcd")
         states = read_waiting_states(self._gateway, members)
@@ -257,6 +263,7 @@ class EtcdMember:
             )
         if running_names := sorted(name for name, state in states.items() if state is None):
             raise UnavailableError(f"no quorum yet, and etcd is running on {', '.join(running_names)}")
+        self._check_instance(own_state, view)
         # Unchanged nonces prove that no etcd ran while the replicas were read.
         if read_waiting_states(self._gateway, members) == states:
             send_start(self._gateway, members, states)
@@ -299,7 +306,7 @@ class EtcdMember:
             if now < self._learner_seen_at.setdefault(learner["ID"], now) + _LEARNER_TIMEOUT_SECONDS:
                 raise UnavailableError("another member is still a learner, and etcd allows only one")
         for member in (*learners, *own_entries):
-            self._gateway.call(peer, "cluster/member/remove", {"ID": member["ID"]})
+            remove_member(self._gateway, peer, member)
         self._move_directory_aside()
         self._directory.mark_provisional()
         reply = self._gateway.call(peer, "cluster/member/add", {"peerURLs": [url], "isLearner": True})

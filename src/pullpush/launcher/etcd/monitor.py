@@ -14,7 +14,7 @@ from pullpush.launcher.etcd.eviction import find_unlisted_member
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.rendezvous import WaitingState, read_waiting_states
 from pullpush.launcher.etcd.start_condition import check_replicas_agree, read_replica_view
-from pullpush.launcher.etcd.succession import choose_founder, read_member_views
+from pullpush.launcher.etcd.succession import choose_founder, read_member_views, remove_member
 from pullpush.logs import log_event
 from pullpush.protocol.log_id import LogId
 from pullpush.server.commit_log.etcd_keys import PREDECESSOR_KEY, encode_base64
@@ -115,7 +115,7 @@ class EtcdMonitor:
             self._directory.mark_provisional()
             return f"its database is damaged: {damage}"
         if entry := find_unlisted_member(self._config, view, self._gateway.list_members(self._member)):
-            self._gateway.call(self._member, "cluster/member/remove", {"ID": entry["ID"]})
+            remove_member(self._gateway, self._member, entry)
             log_event(f"removed {entry['peerURLs'][0]}, which has left the run", server=self._member.name)
         return None
 

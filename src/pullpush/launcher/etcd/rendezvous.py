@@ -20,10 +20,10 @@ from pullpush.errors import UnavailableError
 from pullpush.files import compute_hash
 from pullpush.launcher.etcd.command import get_listen_addresses
 from pullpush.launcher.etcd.gateway import TIMEOUT_SECONDS, EtcdGateway
+from pullpush.server.instance_lookup import MEMBER_STATE_PATH
 from pullpush.transport.credentials import Identity, create_tls_context
 from pullpush.transport.sockets import create_listener
 
-_STATE_PATH = "/pullpush/state"
 _START_PATH = "/pullpush/start"
 _SHUTDOWN_POLL_SECONDS = 0.02
 
@@ -58,7 +58,7 @@ def read_waiting_states(gateway: EtcdGateway, members: Sequence[ServerSpec]) -> 
 
     def read_state(member: ServerSpec) -> None:
         with contextlib.suppress(UnavailableError):
-            status, body = gateway.post(member, member.peer_port, _STATE_PATH, b"")
+            status, body = gateway.post(member, member.peer_port, MEMBER_STATE_PATH, b"")
             states[member.name] = msgspec.json.decode(body, type=WaitingState) if status == HTTPStatus.OK else None
 
     _call_concurrently(read_state, members)
@@ -89,7 +89,7 @@ class _RequestHandler(http.server.BaseHTTPRequestHandler):
             super().handle()
 
     def do_POST(self) -> None:
-        if self.path not in (_STATE_PATH, _START_PATH):  # Raft traffic from a member that runs etcd.
+        if self.path not in (MEMBER_STATE_PATH, _START_PATH):  # Raft traffic from a member that runs etcd.
             self.send_error(HTTPStatus.SERVICE_UNAVAILABLE)
             return
         if self.path == _START_PATH:

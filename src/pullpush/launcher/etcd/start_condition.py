@@ -1,14 +1,18 @@
 """The condition on the replicas under which etcd members without a quorum may start."""
 
 import asyncio
-import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from pullpush.config import Config, ServerSpec
-from pullpush.errors import ConfigError, UnavailableError
-from pullpush.launcher.topology import get_replica_client_identity
+from pullpush.errors import UnavailableError
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.instance_lookup import check_reached_instance
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.transport.client import Transport
+from pullpush.transport.credentials import Identity
+
+_Result = TypeVar("_Result")
 
 
 def check_replicas_agree(view: ReplicaView) -> None:
@@ -54,19 +58,29 @@ def read_replica_view(config: Config, member: ServerSpec, *, is_outage: bool = T
 
     With `is_outage`, tells them that the log may be rolled back. Without it, waits only for a ready majority.
     """
-    own_config = config  # The bundle has the certificates of the servers that its own file lists on this host.
-    with contextlib.suppress(ConfigError):
-        own_config = Config.load(config.path)
-    identity = get_replica_client_identity(own_config, member)
 
-    async def read_view() -> ReplicaView:
-        transport = Transport(config, identity)
+    async def read_view(transport: Transport) -> ReplicaView:
+        source = ReplicaSource(transport, member.site)
+        if is_outage:
+            return await source.report_log_outage()
+        return await source.read_view(is_enough=ReplicaView.has_majority)
+
+    return _call_replicas(config, member, read_view)
+
+
+def check_replicas_reach(config: Config, member: ServerSpec, instance_id: str, view: ReplicaView) -> None:
+    """Raises UnavailableError if a replica of `view` reaches another process than `instance_id` at `member`."""
+    _call_replicas(
+        config, member, lambda transport: check_reached_instance(transport, member, instance_id, view.current_statuses)
+    )
+
+
+def _call_replicas(config: Config, member: ServerSpec, call: Callable[[Transport], Awaitable[_Result]]) -> _Result:
+    async def run_call() -> _Result:
+        transport = Transport(config, Identity("etcd", member.name))
         try:
-            source = ReplicaSource(transport, member.site)
-            if is_outage:
-                return await source.report_log_outage()
-            return await source.read_view(is_enough=ReplicaView.has_majority)
+            return await call(transport)
         finally:
             await transport.close()
 
-    return asyncio.run(read_view())
+    return asyncio.run(run_call())

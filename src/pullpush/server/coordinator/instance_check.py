@@ -1,13 +1,11 @@
 """Finds out whether a coordinator's address leads to another process. See journal/bugs/hang-15-same-name-host.md."""
 
 import asyncio
-import contextlib
-import secrets
 
-from pullpush.concurrency import TRANSIENT_ERRORS
+from pullpush.concurrency import race
 from pullpush.errors import UnavailableError
-from pullpush.protocol import routes
-from pullpush.transport.service import Call, Service
+from pullpush.server.instance_lookup import check_reached_instance, read_instance_id, serve_instance_id
+from pullpush.transport.service import Service
 
 _PROBE_SECONDS = 2.0
 
@@ -17,26 +15,36 @@ class InstanceCheck:
 
     def __init__(self, service: Service) -> None:
         self._service = service
-        self._instance_id = secrets.token_hex(16)
+        self._instance_id = serve_instance_id(service)
         self._is_replaced = False
+        self._replicas_problem: str | None = None
         self.is_probed = asyncio.Event()
-        service.add_message_route(routes.INSTANCE_ID, self._handle_instance_id)
 
     async def run(self) -> None:
-        """Calls the coordinator's own address periodically. Never returns."""
+        """Calls the coordinator's own address periodically, and has the replicas call it. Never returns."""
+        await race(self._call_own_address(), self._ask_replicas())
+
+    async def _call_own_address(self) -> None:
         while True:
-            with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
-                async with asyncio.timeout(_PROBE_SECONDS):
-                    instance_id = await self._service.transport.call(self._service.name, routes.INSTANCE_ID, None)
+            if instance_id := await read_instance_id(self._service.transport, self._service.name):
                 self._is_replaced = instance_id != self._instance_id
             self.is_probed.set()
             await asyncio.sleep(_PROBE_SECONDS)
 
+    async def _ask_replicas(self) -> None:
+        transport = self._service.transport
+        while True:
+            try:
+                await check_reached_instance(transport, self._service.spec, self._instance_id, transport.get_replicas())
+                self._replicas_problem = None
+            except UnavailableError as error:
+                self._replicas_problem = str(error)
+            await asyncio.sleep(_PROBE_SECONDS)
+
     def check_instance(self) -> None:
-        """Raises UnavailableError if the last reply came from another process."""
+        """Raises UnavailableError if the last reply, to this process or to a replica, came from another process."""
         if self._is_replaced:
             spec = self._service.spec
             raise UnavailableError(f"another {spec.name} answers at {spec.host}:{spec.port}; stop this replaced host")
-
-    async def _handle_instance_id(self, call: Call, _: None) -> str:
-        return self._instance_id
+        if self._replicas_problem:
+            raise UnavailableError(self._replicas_problem)

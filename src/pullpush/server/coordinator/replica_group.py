@@ -12,6 +12,7 @@ from pullpush.errors import PullPushError, RefusedError, RunFailedError
 from pullpush.protocol import routes
 from pullpush.protocol.membership import NO_BALLOT, Ballot
 from pullpush.protocol.messages import Acknowledgement
+from pullpush.protocol.name_claims import is_superseded
 from pullpush.protocol.records import RoundTimings
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.routes import MessageRoute, Request
@@ -28,15 +29,17 @@ _SideCall = Callable[[str, float], Coroutine[Any, Any, Any]]
 
 
 def _remove_replaced(replies: Mapping[str, Acknowledgement]) -> dict[str, str]:
-    """Returns each replica's incarnation, omitting a replica that another reply shows to have moved to a new host."""
+    """Returns each replica's incarnation, omitting a replica that another reply shows to be from a replaced host."""
 
     def get_rank(name: str, reply: Acknowledgement) -> tuple[int, str, int]:
         return next((get_move_rank(spec) for spec in reply.moves if spec.name == name), (0, "", 0))
 
+    claims = [claim for reply in replies.values() for claim in reply.claims]
     return {
         name: reply.incarnation
         for name, reply in replies.items()
         if all(get_rank(name, other) <= get_rank(name, reply) for other in replies.values())
+        and not any(is_superseded(claim, claims) for claim in reply.claims if claim.name == name)
     }
 
 
@@ -93,7 +96,7 @@ class ReplicaGroup:
             if replica_sets.has_majority([name for name in current if current[name] == incarnations.get(name)]):
                 return
             incarnations |= current
-            if len(current) < len(replies):  # Waits until this process has learned the replica's new address.
+            if len(current) < len(replies):  # Waits until the replaced host, or this process, has learned of that.
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def call_majority(

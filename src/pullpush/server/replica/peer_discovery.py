@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Iterable
 
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, maintain_tasks
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
@@ -30,6 +31,11 @@ async def exchange_server_lists(service: Service) -> None:
 async def query_other_servers(service: Service) -> None:
     """Learns the server lists of the aggregators and coordinators, in case every replica has an old disk."""
     names = [spec.name for spec in service.config.servers.values() if spec.role in ("aggregator", "coordinator")]
+    await exchange_lists_once(service, names)
+
+
+async def exchange_lists_once(service: Service, names: Iterable[str]) -> None:
+    """Exchanges the server list with each of `names` that answers."""
     await gather_all(_exchange_list(service, name) for name in names)
 
 

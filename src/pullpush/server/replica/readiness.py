@@ -10,10 +10,12 @@ from pullpush.config import Config
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.file_versions import EARLIER_MOVE_FILE_NAMES
 from pullpush.protocol import routes
+from pullpush.protocol.name_claims import is_superseded
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import check_address
+from pullpush.server.replica.name_claimant import NameClaimant
 from pullpush.server.replica.peer_discovery import query_other_servers
 from pullpush.server.replica.readiness_proofs import find_missing_proof, has_announced_address
 from pullpush.server.replica.state import ReplicaState, is_blocked_by_hold
@@ -41,12 +43,18 @@ class Readiness:
         self._service = service
         self._state = state
         self._proven_sets: ReplicaSets | None = None
+        self._claimant = NameClaimant(service)
 
     async def become_ready_if_current(self, view: ReplicaView, witness_head: Record | None) -> None:
         """Makes the replica ready if it is provably current. It must have `view.newest_head` and `witness_head`."""
-        if await self._has_proof(view, witness_head):
+        if not await self._has_proof(view, witness_head):
+            return
+        claim = self._state.claim
+        if claim is None or is_superseded(claim, view.server_list.claims):
+            claim = await self._claimant.obtain_claim(view, is_resumed=self._state.get_status().is_resumed)
+        if claim:
             self._proven_sets = view.replica_sets
-            await self._state.become_ready(self._get_move_count(view))
+            await self._state.become_ready(self._get_move_count(view), claim)
             head = self._state.chain.head
             _logger.info("caught up %s", f"at round {head.round}" if head else "with no round committed")
 
@@ -75,7 +83,7 @@ class Readiness:
         return is_new_local_run or all(status.has_heard_peers for status in view.statuses.values())
 
     async def apply_decisions(self, view: ReplicaView, logged_revoked: Set[Revocation]) -> None:
-        """Adopts the operator's decisions, and clears `is_ready` if a decision or a move requires it."""
+        """Adopts the operator's decisions, and clears `is_ready` if a decision or a replacement requires it."""
         head = self._state.chain.head
         if view.resumption.discards_record(head) and view.may_be_overtaken:
             self._state.is_ready = False
@@ -104,6 +112,8 @@ class Readiness:
             raise
         # If the operator has moved this replica away and back, another process may have counted in between.
         if self._state.register.state.ready_move_count != self._get_move_count(view):
+            self._state.is_ready = False
+        if is_superseded(self._state.claim, view.server_list.claims):
             self._state.is_ready = False
 
     def _get_move_count(self, view: ReplicaView) -> int:

@@ -268,4 +268,5 @@ class Replica(Service):
     def _create_acknowledgement(self) -> Acknowledgement:
         """Raises UnavailableError if this replica has learned meanwhile that it was replaced."""
         check_address(self.config, self.spec)
-        return Acknowledgement(self._incarnation, self.transport.known_servers.server_list.moves)
+        moves = self.transport.known_servers.server_list.moves
+        return Acknowledgement(self._incarnation, moves, self._state.get_claims())

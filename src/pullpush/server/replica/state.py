@@ -14,11 +14,13 @@ from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import AcceptedMembership, Ballot, Membership
 from pullpush.protocol.messages import ReplicaStatus, RunFailure
+from pullpush.protocol.name_claims import NameClaim, is_superseded
 from pullpush.protocol.records import Record, Resumption
-from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.replica_view import SUPERSEDED_PROBLEM, ReplicaView
 from pullpush.protocol.retention import NO_RETENTION
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.round_copies import describe_rounds
+from pullpush.protocol.server_list import ServerList
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.decisions import OperatorDecisions
@@ -60,6 +62,11 @@ class ReplicaState:
         self._head_marker = HeadMarker(service.config, service.name)
         self.volatile_file = VolatileStateFile()
         volatile_id = state.log_id if (state := self.volatile_file.state) else NO_LOG_ID
+        self.claim = state.claim if state else None
+        """The claim with which this machine was last ready, or None if it never was."""
+        if state:
+            known = service.transport.known_servers
+            known.learn_list(ServerList(authority=known.server_list.authority, claims=state.known_claims))
         self.log_id = max(read_log_id(directory), volatile_id) if log.is_witness else NO_LOG_ID
         log.cluster_id = self.log_id.cluster_id
         self._loaded_at = 0.0
@@ -76,6 +83,7 @@ class ReplicaState:
         """Returns the status as of now."""
         chain, register, service = self.chain, self.register.state, self._service
         directory = chain.store.directory
+        self._write_volatile_state()  # The status confirms the claims in its `server_list`.
         return ReplicaStatus(
             head=chain.head,
             is_ready=self.is_ready,
@@ -100,6 +108,7 @@ class ReplicaState:
             proposed_membership=self._propose_membership(),
             file_revision=service.config.run.revision or 0,
             server_list=service.transport.known_servers.server_list,
+            claim=self.claim,
             has_heard_peers=self.is_ready or time.monotonic() > self._loaded_at + DISCOVERY_SECONDS,
             listed_servers=tuple(
                 spec if spec.name != service.name or spec.address == service.spec.address else service.spec
@@ -107,6 +116,13 @@ class ReplicaState:
                 if spec.role in ("replica", "etcd")
             ),
         )
+
+    def get_claims(self) -> tuple[NameClaim, ...]:
+        """Returns the claims for an acknowledgement. Raises UnavailableError unless `claim` is one of them."""
+        claims = self._service.transport.known_servers.server_list.claims
+        if is_superseded(self.claim, claims):
+            raise UnavailableError(f"{self._service.name} {SUPERSEDED_PROBLEM}")
+        return claims
 
     def _propose_membership(self) -> Membership | None:
         """Returns the membership of this host's cluster file, or None once the run has committed a membership."""
@@ -133,13 +149,14 @@ class ReplicaState:
         self.register.adopt_directory(self._service.name, self.chain.head)
         self._loaded_at = time.monotonic()
 
-    async def become_ready(self, move_count: int) -> None:
+    async def become_ready(self, move_count: int, claim: NameClaim) -> None:
         """Makes this replica vote. `move_count` is the value of its server entry that the proof used."""
 
         async def store_move_count() -> None:
             await asyncio.to_thread(self.register.set_state, replace(self.register.state, ready_move_count=move_count))
 
         await self.change_chain(store_move_count)
+        self.claim = claim
         self.is_ready = True
         self._write_volatile_state()
         self.chain.changed.notify()
@@ -183,11 +200,12 @@ class ReplicaState:
             await self.run_under_lock(store_state)
 
     def _write_volatile_state(self) -> None:
-        """Updates the volatile state, which only a ready replica creates. Until then it acknowledges only log ids."""
+        """Updates the volatile state, which only a ready replica creates. Others confirm only log ids and claims."""
+        claims = self._service.transport.known_servers.server_list.claims
         if self.is_ready:
-            self.volatile_file.write_state(VolatileState(self.log_id, self.register.state))
+            self.volatile_file.write_state(VolatileState(self.log_id, self.register.state, self.claim, claims))
         elif state := self.volatile_file.state:
-            self.volatile_file.write_state(replace(state, log_id=self.log_id))
+            self.volatile_file.write_state(replace(state, log_id=self.log_id, known_claims=claims))
 
     async def adopt_failure(self, failure: RunFailure) -> None:
         """Stores `failure` durably, unless this replica has a newer entry or a later round."""

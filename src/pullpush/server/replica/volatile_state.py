@@ -10,6 +10,7 @@ import zlib
 import msgspec
 
 from pullpush.protocol.log_id import LogId
+from pullpush.protocol.name_claims import NameClaim
 from pullpush.server.replica.membership_register import RegisterState
 
 DESCRIPTOR_VARIABLE = "PULLPUSH_VOLATILE_STATE_FD"
@@ -20,6 +21,9 @@ class VolatileState(msgspec.Struct, frozen=True):
 
     log_id: LogId
     register: RegisterState
+    claim: NameClaim | None
+    """This machine's claim to the replica's name. Unlike a file on a disk, it is never copied to another machine."""
+    known_claims: tuple[NameClaim, ...]
 
 
 class VolatileStateFile:
