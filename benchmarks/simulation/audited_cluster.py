@@ -23,6 +23,7 @@ from pullpush.algorithm.codec import encode
 from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
 from pullpush.algorithm.rules.interface import RuleInputs, RuleResult
 from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.config import compute_default_quorum
 
 _CONSTANT_FIELDS = ("problem", "network", "rule", "channels", "sketcher", "attack", "_shards", "_adjustments")
 """What a snapshot leaves out: a new simulation has the same."""
@@ -149,6 +150,7 @@ class AuditedSimulation(Simulation):
             shard_sizes=self.shard_sizes,
             is_in_use=np.ones(worker_count, np.bool_),
             has_auditor=np.full(worker_count, self._are_auditors_up()),
+            quorum=compute_default_quorum(map(str, self.problem.sites), self.settings),
         )
         audited_round = weigh_round(self.audit_state, audit_inputs, self.settings, self.policy, self.auditors.secret)
         self.audit_state = audited_round.state

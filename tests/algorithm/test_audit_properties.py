@@ -30,7 +30,7 @@ class AuditMachine(RuleBasedStateMachine):
         self.stored_rounds = {}
         self.mismatches = []
         self.known_pins = {}
-        self.run_round({}, set(), set(), 1.0)
+        self.run_round({}, set(), set(), 1.0, 7)
 
     @property
     def state(self):
@@ -48,17 +48,20 @@ class AuditMachine(RuleBasedStateMachine):
         absent=st.sets(WORKERS),
         resets=st.sets(WORKERS, max_size=1),
         rate=st.sampled_from([1.0, 0.0, 1e-19, 3e38]),
+        quorum=st.sampled_from([7, 9, 100]),
     )
-    def run_round(self, shifts, absent, resets, rate):
+    def run_round(self, shifts, absent, resets, rate, quorum):
         def weigh_round(fleet):
-            inputs = fleet.create_inputs(shifts, sorted(absent), sorted(resets))
+            inputs = fleet.create_inputs(shifts, sorted(absent), sorted(resets), quorum=quorum)
             inputs.rate_sums[0] = rate
             is_weightless = find_weightless(fleet.state, inputs)
             with np.errstate(over="raise", invalid="raise", divide="raise"):
                 fractions = fleet.weigh_inputs(inputs)
             weights = fleet.audited_round.result.weights
             assert np.isfinite(weights).all() and (weights.sum(axis=0) < 1.0001).all()
-            assert (weights.any(axis=1) != is_weightless).all()
+            has_weight = weights.any(axis=1)
+            assert not (has_weight & is_weightless).any()
+            assert has_weight.sum() >= min(quorum, (~is_weightless).sum())
             return fractions
 
         statuses = self.state.standings.statuses

@@ -2,12 +2,15 @@
 
 from collections import Counter
 
+import msgspec
 import numpy as np
 import pytest
 
 from harness.audit_fleet import AuditFleet
+from pullpush.algorithm.audit.gaps import open_gap
 from pullpush.algorithm.audit.picks import assign_audit, list_retained_rounds
 from pullpush.algorithm.audit.spares import SPARE_START_ROUND_COUNT, list_replacements, replace_worker
+from pullpush.algorithm.audit.state import Status, decode_state, encode_state
 from pullpush.algorithm.audit.verdicts import (
     Outcome,
     ReplayResult,
@@ -91,6 +94,53 @@ def test_random_picks_follow_the_shard_sizes_and_the_secret():
     assert pick_worker(5) == pick_worker(5)
 
 
+@pytest.mark.parametrize("shard_sizes", [[2400] * 4 + [1800] * 6, [10**6] + [1] * 19], ids=["unequal", "dominant"])
+@pytest.mark.parametrize("seed", range(3))
+def test_every_worker_is_picked_within_five_audits_per_worker_whatever_the_shard_sizes(shard_sizes, seed):
+    """WRONG-1030"""
+    count, sizes = len(shard_sizes), np.array(shard_sizes, float)
+    fleet = AuditFleet(count, secret=bytes([seed]) * 16)
+    fleet.run_rounds(shard_sizes=sizes)
+    last_picks = np.zeros(count)
+    for number in range(1, 12 * count):
+        fleet.run_rounds(shard_sizes=sizes)
+        audit_id = fleet.assign_audit()
+        last_picks[fleet.state.running_audits[audit_id].worker] = number
+        fleet.finish_audit(audit_id)
+        assert number - last_picks.min() <= 5 * count
+
+
+def test_stored_state_without_the_newer_columns_gets_zeros(fleet):
+    fields = msgspec.msgpack.decode(encode_state(fleet.state))
+    del fields["histories"]["has_long_update"], fields["standings"]["skipped_pick_counts"]
+    fleet.state = decode_state(msgspec.msgpack.encode(fields))
+    assert fleet.audit_worker(39) == Verdict.PASSED
+    assert fleet.run_rounds().min() > 0.5
+
+
+def test_worker_that_withholds_the_state_for_its_second_replay_is_retired_without_another_alert(fleet):
+    """WRONG-1041"""
+    assert fleet.audit_worker(0, Outcome.MISMATCH) == Verdict.REPEAT
+    fleet.run_rounds(3)
+    assert fleet.audit_worker(0, Outcome.MISSING_STATE) == Verdict.RETIRED
+    assert fleet.state.failure_round == 10
+
+
+def test_worker_that_has_had_no_weight_since_its_last_failure_raises_no_alert(fleet):
+    """WRONG-1041"""
+    assert fleet.audit_worker(0, correction_error=1.0) == Verdict.RESET
+    fleet.run_rounds(resets=[0])
+    fleet.run_rounds(2)
+    assert fleet.audit_worker(0, Outcome.MISMATCH) == Verdict.REPEAT
+    assert fleet.state.failure_round == 10
+
+
+def test_gap_turns_an_accusation_into_a_suspension_before_any_round_is_sealed(fleet):
+    """The second replay cannot come, so the worker could otherwise keep the next round from its quorum."""
+    fleet.audit_worker(0, Outcome.MISMATCH)
+    assert open_gap(fleet.state, 10).standings.statuses[0] == Status.SUSPENDED
+
+
 def test_random_audit_raises_no_allowance():
     fleet = AuditFleet(suspect_share=0.0)
     fleet.run_rounds(10)
@@ -162,8 +212,8 @@ def test_missing_state_suspends_and_at_the_second_time_retires(has_quarantine):
     audit_id = fleet.assign_audit()
     assert fleet.state.running_audits[audit_id].rounds == (12,)
     assert fleet.finish_audit(audit_id) == Verdict.PASSED
-    if has_quarantine:  # It resembles its own signature, so it has no effective weight until the alert ends.
-        assert 0 < fleet.run_rounds()[0] < 1e-6
+    if has_quarantine:  # It resembles its own signature, so it has no weight until the alert ends.
+        assert fleet.run_rounds()[0] == 0
         fleet.run_rounds(fleet.state.failure_round + fleet.policy.alert_round_count - fleet.state.round_number)
     assert fleet.run_rounds()[0] > 0.9
     assert get_replacements(fleet) == {}
@@ -181,7 +231,8 @@ def test_wrong_correction_requires_a_reset_and_never_convicts(fleet, error):
         assert fleet.assign_audit(0) is None  # Its rounds before the reset would fail again.
         fleet.run_rounds()
         assert fleet.audit_worker(0) == Verdict.PASSED
-        assert fleet.run_rounds()[0] > 0
+        assert fleet.state.standings.statuses[0] == Status.ACTIVE
+        assert (fleet.run_rounds(25)[0] > 0.5) == (not expected_replacements)
         assert (fleet.state.convicted_workers, get_replacements(fleet)) == ((), expected_replacements)
 
 

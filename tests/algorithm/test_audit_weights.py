@@ -7,7 +7,7 @@ import pytest
 
 from harness.audit_fleet import AuditFleet
 from pullpush.algorithm.audit import scores
-from pullpush.algorithm.audit.spares import replace_worker
+from pullpush.algorithm.audit.spares import list_replacements, replace_worker
 from pullpush.algorithm.audit.state import create_state
 from pullpush.algorithm.audit.verdicts import DEGRADED_ROUND_COUNT, Outcome, Verdict, list_unaudited_workers
 from pullpush.algorithm.audit.weights import find_weightless
@@ -250,12 +250,36 @@ def test_at_most_f_workers_that_resemble_a_failed_one_have_no_weight_until_they_
     assert fleet.run_rounds(10, shifts=shifts).min() > 0.9
     fleet.audit_worker(0, Outcome.MISMATCH)
     fractions = fleet.run_rounds(2, shifts=shifts)
-    quarantined = np.flatnonzero((fractions > 0) & (fractions < 1e-6))
+    quarantined = np.flatnonzero(fractions == 0)[1:]
     assert len(quarantined) == min(similar_count, 4) and quarantined.max() <= similar_count
     for _ in range(2):  # The first pin is of a round before the failure.
         assert fleet.audit_worker(quarantined[0]) == Verdict.PASSED
         fleet.run_rounds(shifts=shifts)
     assert fleet.run_rounds(shifts=shifts)[quarantined[0]] > 0.9
+
+
+@pytest.mark.parametrize(("quorum", "weighted_count"), [(1, 35), (37, 37), (39, 39)])
+def test_quorum_consists_of_contributions_with_real_weight(quorum, weighted_count):
+    """WRONG-1032: worker 0 is accused, workers 1 to 3 are quarantined, and worker 4 is held for its resets."""
+    fleet = AuditFleet(suspect_share=1.0, hold_score=100.0)
+    fleet.run_rounds(30, resets=[4])
+    options = {"shifts": dict.fromkeys(range(4), 0.4), "resets": [4]}
+    fleet.run_rounds(10, **options)
+    fleet.audit_worker(0, Outcome.MISMATCH)
+    fractions = fleet.run_rounds(2, quorum=quorum, **options)
+    assert np.count_nonzero(fractions) == np.count_nonzero(fractions > 0.015) == weighted_count
+    assert fractions[0] == 0 and (fractions[4] > 0) == (quorum > 35)
+
+
+def test_verified_worker_whose_long_updates_force_resets_keeps_its_weight_and_its_index():
+    """WRONG-1031"""
+    fleet = AuditFleet(10, suspect_share=1.0)
+    for _ in range(20):
+        fraction = fleet.run_rounds(shifts={0: 50}, resets=[0])[0]
+        if 0 in fleet.state.pins:
+            assert fleet.audit_worker(0) == Verdict.PASSED
+    assert 50 * fraction > 4
+    assert list_replacements(fleet.state, np.ones(10), fleet.policy) == []
 
 
 def test_first_round_raises_an_allowance_without_a_probe():
@@ -313,4 +337,4 @@ def test_pass_after_a_withheld_state_does_not_clear_a_resemblance():
     fleet.run_rounds(resets=[0], shifts={0: 0.4})
     fleet.run_rounds(shifts={0: 0.4})
     assert fleet.audit_worker(0) == Verdict.PASSED
-    assert 0 < fleet.run_rounds(shifts={0: 0.4})[0] < 1e-6
+    assert fleet.run_rounds(shifts={0: 0.4})[0] == 0

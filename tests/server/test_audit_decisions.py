@@ -125,6 +125,7 @@ def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has
         secret=fleet.secret,
         contributions={0: Contribution(header, [], None, None, None, 0, ())},
         weightless=set(),
+        quorum=1,
         step_fraction=round_steps / 100,
         shard_sizes=[1.0],
         is_in_use=np.ones(1, bool),

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import Mask
-from pullpush.algorithm.audit.state import AuditState, copy_table
+from pullpush.algorithm.audit.state import AuditState, Status, copy_table
 from pullpush.algorithm.kernels import Indices
 
 
@@ -19,6 +19,13 @@ def skip_round(state: AuditState, round_number: int, workers: Indices, is_reset:
 
 
 def open_gap(state: AuditState, head_round: int) -> AuditState:
-    """Returns a state without evidence, pins or audits, which treats the rounds up to `head_round` as unseen."""
-    state = replace(state, newest_evidence=None, revealable_evidence=None, pins={}, running_audits={})
+    """Returns a state without evidence, pins or audits, which treats the rounds up to `head_round` as unseen.
+
+    No second replay is possible, so an accused worker is suspended, and the audit of a later round decides.
+    """
+    standings = copy_table(state.standings)
+    standings.statuses[standings.statuses == Status.MISMATCHED] = Status.SUSPENDED
+    state = replace(
+        state, standings=standings, newest_evidence=None, revealable_evidence=None, pins={}, running_audits={}
+    )
     return replace(state, round_number=min(state.round_number, head_round - 1))

@@ -31,6 +31,8 @@ class AuditInputs:
     """False for an index that the operator has drained."""
     has_auditor: Mask
     """Whether a live auditor can read the worker's shard."""
+    quorum: int = 1
+    """The number of contributions that must have weight."""
 
 
 def draw_uniform(secret: bytes, purpose: str, count: int) -> Doubles:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import Mask, draw_uniform
 from pullpush.algorithm.audit.policy import AuditPolicy
-from pullpush.algorithm.audit.state import Audit, AuditState, Evidence, Status, has_recent_failure
+from pullpush.algorithm.audit.state import Audit, AuditState, Evidence, Status, copy_table, has_recent_failure
 
 RETAINED_STATE_COUNT = 5
 """The number of its last contributions, including the one in progress, whose starting states a worker keeps. This
@@ -78,12 +78,17 @@ def _select_audit(state: AuditState, is_readable: Mask, policy: AuditPolicy, sec
     audited_workers = [audit.worker for audit in running_audits if evidence.round_number in audit.rounds]
     is_candidate = _find_auditable(state, evidence) & is_readable[evidence.workers]
     is_candidate &= ~np.isin(evidence.workers, audited_workers)
+    if not is_candidate.any():
+        return top_pin
+    skipped_counts = state.standings.skipped_pick_counts[evidence.workers] * is_candidate
+    if skipped_counts.max() >= policy.max_skipped_pick_factor * np.count_nonzero(is_readable):
+        return _create_audit(evidence, int(skipped_counts.argmax()), policy, is_suspect=False)
     is_alert = has_recent_failure(state, policy.alert_round_count) or state.round_number <= policy.warmup_round_count
-    kind_draw, worker_draw = draw_uniform(secret, f"pick {state.round_number} {state.audit_count}", 2)
-    suspect_share = policy.alert_suspect_share if is_alert else policy.suspect_share
-    if not is_candidate.any() or (top_pin and kind_draw < suspect_share):
+    kind_draw, worker_draw, dominant_draw = draw_uniform(secret, f"pick {state.round_number} {state.audit_count}", 3)
+    if top_pin and kind_draw < (policy.alert_suspect_share if is_alert else policy.suspect_share):
         return top_pin
     is_dominant = is_candidate & (evidence.nominal_weights > policy.always_audited_weight)
+    is_dominant &= dominant_draw < policy.dominant_share
     totals = np.cumsum(evidence.pick_shares * (is_dominant if is_dominant.any() else is_candidate))
     index = int(np.searchsorted(totals / totals[-1], worker_draw, side="right"))
     return _create_audit(evidence, index, policy, is_suspect=False)
@@ -100,8 +105,12 @@ def assign_audit(
         return state, None
     pins = {worker: pin for worker, pin in state.pins.items() if pin is not audit}
     running_audits = state.running_audits | {state.audit_count: audit}
-    next_state = replace(state, pins=pins, running_audits=running_audits, audit_count=state.audit_count + 1)
-    return next_state, state.audit_count
+    standings = copy_table(state.standings)
+    if evidence := state.revealable_evidence:
+        standings.skipped_pick_counts[evidence.workers] += is_readable[evidence.workers]
+    standings.skipped_pick_counts[audit.worker] = 0
+    next_state = replace(state, standings=standings, pins=pins, running_audits=running_audits)
+    return replace(next_state, audit_count=state.audit_count + 1), state.audit_count
 
 
 def list_retained_rounds(state: AuditState) -> dict[int, set[int]]:

@@ -36,7 +36,12 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     predictable, so only a random pick finds the round in which a state was forged.
     """
     always_audited_weight: float = 0.1
-    """A worker with a larger share of the weight gets every random pick until its round is under audit."""
+    """The workers with a larger share of the weight get `dominant_share` of the random picks."""
+    dominant_share: float = 0.5
+    max_skipped_pick_factor: int = 4
+    """A worker is picked once this multiple of the number of its auditor's workers has been audited in its place. Such
+    picks are predictable, and the factor keeps them to a quarter of all audits.
+    """
     replays_previous_round: bool = True
     """Whether a suspect's previous contribution is replayed too."""
     ranks_unclipped: bool = True

@@ -1,6 +1,6 @@
 """Decides which indices spares take over. Replays do not detect absences, resets or few steps, so these are counted."""
 
-from enum import StrEnum
+from enum import IntFlag, StrEnum
 
 import numpy as np
 from msgspec.structs import astuple, replace
@@ -25,12 +25,27 @@ SHORT_ROUND_FRACTION = 0.25
 """A round is short below this fraction of the median worker's steps. An honest straggler takes a third of those steps,
 and the default minimum is a tenth.
 """
+LONG_UPDATE_SPREADS = 10.0
+"""A reset is not counted after an update that is this many spreads from the aggregate. A worker must reset once its
+offset, a decaying sum of these distances, reaches 30 spreads. The leader does not have that sum, so no exact test
+exists. A false update of this length is pinned with the highest priority.
+"""
+
+
+class Irregularity(IntFlag):
+    """The bits of `Histories.irregularities`, in the order of the rates that they feed."""
+
+    ABSENT = 1
+    RESETS = 2
+    FEW_STEPS = 4
 
 
 class ReplacementReason(StrEnum):
     """Why a spare should take over an index. Spares are assigned in the order of these members."""
 
     CONVICTED = "convicted"
+    MISMATCHED = "mismatched"
+    """No auditor is available for the second replay."""
     MISSING_STATES = "missing_states"
     WRONG_CORRECTIONS = "wrong_corrections"
     RESETS = "resets"
@@ -47,8 +62,10 @@ def update_irregularities(histories: Histories, standings: Standings, inputs: Au
     events[0] = inputs.is_in_use & ~is_starting
     events[0, sealed.workers] = 0
     is_ordered = inputs.is_reset & standings.has_reset_order[sealed.workers]
-    events[1, sealed.workers] = inputs.is_reset & ~is_ordered & (histories.last_rounds[sealed.workers] > 0)
+    is_excused = is_ordered | histories.has_long_update[sealed.workers] | (histories.last_rounds[sealed.workers] == 0)
+    events[1, sealed.workers] = inputs.is_reset & ~is_excused
     events[2, sealed.workers] = sealed.step_fractions < SHORT_ROUND_FRACTION * np.median(sealed.step_fractions)
+    histories.irregularities[:] = (events * np.array(list(Irregularity))[:, None]).sum(axis=0)
     all_rates = histories.absence_rates, histories.reset_rates, histories.short_round_rates
     for rates, values in zip(all_rates, events, strict=True):
         rates += AVERAGING_RATE * (values - rates)
@@ -82,12 +99,12 @@ def list_replacements(
     return list(reasons.items())
 
 
-def replace_worker(state: AuditState, worker: int) -> AuditState:
-    """Returns the state once the index `worker` has a new host, which inherits nothing and must start from a reset."""
-    if worker >= len(state.standings.statuses):  # The index was added after the last round.
-        return state
+def replace_worker(state: AuditState, *workers: int) -> AuditState:
+    """Returns the state once each of `workers` has a new host, which inherits nothing and must start from a reset."""
+    # An index that was added after the last round has no row yet.
+    indices = [worker for worker in workers if worker < len(state.standings.statuses)]
     histories, standings = copy_table(state.histories), copy_table(state.standings)
     for rows in (*astuple(histories), *astuple(standings)):
-        rows[worker] = 0
-    standings.unaudited_round_counts[worker] = state.standings.unaudited_round_counts[worker]
-    return void_audits(replace(state, histories=histories, standings=standings), worker)
+        rows[indices] = 0
+    standings.unaudited_round_counts[indices] = state.standings.unaudited_round_counts[indices]
+    return void_audits(replace(state, histories=histories, standings=standings), *indices)

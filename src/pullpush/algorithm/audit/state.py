@@ -5,7 +5,7 @@ from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from pullpush.algorithm.audit.inputs import Mask
@@ -34,6 +34,11 @@ class Status(IntEnum):
     RETIRED = 3
     """The worker has twice failed to provide its state. Only a spare or a pardon restores the index."""
     CONVICTED = 4
+
+
+def _create_optional_column(dtype: type) -> Any:
+    """Returns the default of a column that the states of format 4 lack. `decode_state` fills it with zeros."""
+    return field(default_factory=lambda: np.zeros(0, dtype))
 
 
 class Histories(Struct, frozen=True, kw_only=True):
@@ -67,6 +72,10 @@ class Histories(Struct, frozen=True, kw_only=True):
     """`absence_rates`, `reset_rates` and `short_round_rates` are moving averages of events per round."""
     reset_rates: Doubles
     short_round_rates: Doubles
+    irregularities: Indices = _create_optional_column(np.int64)
+    """Bit flags of `spares.Irregularity`: what the worker did in the state's round."""
+    has_long_update: Mask = _create_optional_column(np.bool_)
+    """Whether the worker's last update was so far from the aggregate that an honest worker may have to reset."""
 
 
 class Standings(Struct, frozen=True, kw_only=True):
@@ -96,6 +105,10 @@ class Standings(Struct, frozen=True, kw_only=True):
     correction_failure_counts: Indices
     unaudited_round_counts: Indices
     """The number of consecutive rounds in which no auditor could read the worker's shard."""
+    weighted_rounds: Indices = _create_optional_column(np.int64)
+    """The last round in which the worker had weight."""
+    skipped_pick_counts: Indices = _create_optional_column(np.int64)
+    """The number of audits since the worker's last one that went to other workers while it was a candidate."""
 
 
 class AggregateEstimate(Struct, frozen=True):
@@ -207,6 +220,8 @@ def create_state(worker_count: int, tensor_count: int) -> AuditState:
         absence_rates=create_rows(),
         reset_rates=create_rows(),
         short_round_rates=create_rows(),
+        irregularities=create_rows(dtype=np.int64),
+        has_long_update=create_rows(dtype=np.bool_),
     )
     standings = Standings(
         statuses=create_rows(dtype=np.int64),
@@ -221,6 +236,8 @@ def create_state(worker_count: int, tensor_count: int) -> AuditState:
         missing_state_counts=create_rows(dtype=np.int64),
         correction_failure_counts=create_rows(dtype=np.int64),
         unaudited_round_counts=create_rows(dtype=np.int64),
+        weighted_rounds=create_rows(dtype=np.int64),
+        skipped_pick_counts=create_rows(dtype=np.int64),
     )
     signature = np.zeros(SKETCH_SIZE, np.float32)
     return AuditState(histories=histories, standings=standings, damping=EMPTY_RULE_STATE, signature=signature)
@@ -244,12 +261,12 @@ def has_recent_failure(state: AuditState, round_count: int) -> bool:
     return state.failure_round is not None and state.round_number <= state.failure_round + round_count
 
 
-def void_audits(state: AuditState, worker: int) -> AuditState:
-    """Returns `state` without the pin and the audits of `worker`, whose past rounds can no longer be picked."""
-    standings = copy_table(state.standings)
-    standings.voided_rounds[worker] = state.round_number
-    pins = {index: audit for index, audit in state.pins.items() if index != worker}
-    running_audits = {audit_id: audit for audit_id, audit in state.running_audits.items() if audit.worker != worker}
+def void_audits(state: AuditState, *workers: int) -> AuditState:
+    """Returns `state` without the pins and the audits of `workers`, whose past rounds can no longer be picked."""
+    standings, voided = copy_table(state.standings), set(workers)
+    standings.voided_rounds[list(workers)] = state.round_number
+    pins = {index: audit for index, audit in state.pins.items() if index not in voided}
+    running_audits = {key: audit for key, audit in state.running_audits.items() if audit.worker not in voided}
     return replace(state, standings=standings, pins=pins, running_audits=running_audits)
 
 
@@ -267,6 +284,15 @@ def encode_state(state: AuditState) -> bytes:
     return msgspec.msgpack.encode(state, enc_hook=_encode_array)
 
 
+def _fill_columns(table: _Table, worker_count: int) -> _Table:
+    columns: dict[str, Any] = asdict(table)
+    empty_columns = {name: rows for name, rows in columns.items() if len(rows) < worker_count}
+    return replace(table, **{name: np.zeros(worker_count, rows.dtype) for name, rows in empty_columns.items()})
+
+
 def decode_state(data: bytes) -> AuditState:
     """Inverts `encode_state`. The arrays are read-only. Raises msgspec.DecodeError if `data` is not a state."""
-    return msgspec.msgpack.decode(data, type=AuditState, dec_hook=_decode_array)
+    state = msgspec.msgpack.decode(data, type=AuditState, dec_hook=_decode_array)
+    worker_count = len(state.standings.statuses)
+    histories, standings = _fill_columns(state.histories, worker_count), _fill_columns(state.standings, worker_count)
+    return replace(state, histories=histories, standings=standings)

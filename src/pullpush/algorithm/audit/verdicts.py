@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.audit.corrections import measure_correction_error
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.probes import measure_explained_fraction
-from pullpush.algorithm.audit.state import Audit, AuditState, Status, copy_table, void_audits
+from pullpush.algorithm.audit.state import BIAS_COUNT, Audit, AuditState, Status, copy_table, void_audits
 from pullpush.algorithm.kernels import Floats
 
 MAX_FAILURE_COUNT = 2
@@ -50,6 +50,22 @@ class ReplayResult:
     """Required with MATCH: the tensor sketches of the drift correction with which the last replay ended."""
     cleared_sketch: Floats | None = None
     """With MATCH, for an audit with a probe: the sketch of the last round's update from a cleared state."""
+    is_consistent: bool = True
+    """With MISMATCH in a second replay: whether both replays have the same result."""
+
+
+class Finding(StrEnum):
+    """What an audit that did not pass shows about its worker. `apply_finding` alone turns it into a status."""
+
+    MISMATCH = "mismatch"
+    CONFIRMED = "confirmed"
+    """The second replay has the same mismatch."""
+    REFUTED = "refuted"
+    """The second replay matches."""
+    INCONSISTENT = "inconsistent"
+    """The second replay differs from both the upload and the first replay."""
+    MISSING_STATE = "missing_state"
+    WRONG_CORRECTION = "wrong_correction"
 
 
 class Verdict(StrEnum):
@@ -74,7 +90,12 @@ def _set_status(state: AuditState, worker: int, status: Status) -> AuditState:
 
 
 def _raise_alert(state: AuditState, worker: int) -> AuditState:
-    """Adds the change of `worker` to the signature, which makes suspects of the workers that resemble it."""
+    """Adds the change of `worker` to the signature, which makes suspects of the workers that resemble it.
+
+    An alert takes back honest progress too, so a worker that has had no weight since its last failure raises none.
+    """
+    if state.standings.weighted_rounds[worker] <= state.standings.voided_rounds[worker]:
+        return state
     change = state.histories.averages[worker] - state.histories.baselines[worker]
     signature = np.float32(SIGNATURE_DECAY) * state.signature + change
     return replace(state, signature=signature, failure_round=state.round_number)
@@ -99,24 +120,87 @@ def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, 
     return replace(state, standings=standings)
 
 
-def _apply_failure(state: AuditState, worker: int, *, is_state_missing: bool) -> tuple[AuditState, Verdict]:
-    if is_state_missing:  # One crash must count once, however many of its rounds were picked.
-        state = void_audits(state, worker)
+def _create_repeat(state: AuditState, worker: int, round_number: int) -> Audit:
+    """Returns the audit for a second replay, whose verdict uses no evidence of the round."""
+    correction = np.zeros_like(state.histories.corrections[worker])
+    return Audit(
+        worker=worker,
+        rounds=(round_number,),
+        is_suspect=True,
+        priority=0.0,
+        biases=np.zeros(BIAS_COUNT),
+        resemblance=0.0,
+        is_tensor_filtered=False,
+        correction=correction,
+        correction_scales=np.zeros(len(correction), np.float32),
+        has_mismatched=True,
+    )
+
+
+def _apply_wrong_correction(state: AuditState, worker: int) -> AuditState:
     # An alert slows the run, and without a spare a worker can send any number of wrong corrections.
-    if is_state_missing or state.standings.correction_failure_counts[worker] < MAX_FAILURE_COUNT:
+    if state.standings.correction_failure_counts[worker] < MAX_FAILURE_COUNT:
         state = _raise_alert(state, worker)
     standings = copy_table(state.standings)
-    standings.statuses[worker] = Status.SUSPENDED
-    standings.has_valid_state[worker] = False  # A withheld state may have been forged, and its successors replay.
+    standings.statuses[worker], standings.has_valid_state[worker] = Status.SUSPENDED, False
     standings.voided_rounds[worker] = state.round_number
-    verdict = Verdict.SUSPENDED if is_state_missing else Verdict.RESET
-    if is_state_missing:
-        standings.missing_state_counts[worker] += 1
-        if standings.missing_state_counts[worker] >= MAX_FAILURE_COUNT:
-            standings.statuses[worker], verdict = Status.RETIRED, Verdict.RETIRED
-    else:
-        standings.correction_failure_counts[worker] += 1
-    return replace(state, standings=standings), verdict
+    standings.correction_failure_counts[worker] += 1
+    return replace(state, standings=standings)
+
+
+def apply_finding(state: AuditState, worker: int, finding: Finding, round_number: int) -> tuple[AuditState, Verdict]:
+    """Returns the state after `finding` on the round `round_number` of `worker`.
+
+    It needs no running audit, so a new leader can apply the findings that its stored state lacks.
+    """
+    if finding == Finding.WRONG_CORRECTION:  # The audits of its other rounds can still find a mismatch.
+        return _apply_wrong_correction(state, worker), Verdict.RESET
+    if finding in (Finding.CONFIRMED, Finding.REFUTED):
+        state = replace(state, pins={index: pin for index, pin in state.pins.items() if index != worker})
+        if finding == Finding.REFUTED:  # One of the two auditors is faulty, so a later round decides.
+            return _set_status(state, worker, Status.SUSPENDED), Verdict.NONE
+        state = replace(state, convicted_workers=tuple(sorted({*state.convicted_workers, worker})))
+        return _set_status(state, worker, Status.CONVICTED), Verdict.CONVICTED
+    state = void_audits(_raise_alert(state, worker), worker)  # One crash counts once, however many rounds were picked.
+    if finding == Finding.MISMATCH:
+        state = replace(state, pins=state.pins | {worker: _create_repeat(state, worker, round_number)})
+        return _set_status(state, worker, Status.MISMATCHED), Verdict.REPEAT
+    standings = copy_table(state.standings)
+    standings.has_valid_state[worker] = False  # A withheld state may have been forged, and its successors replay.
+    standings.missing_state_counts[worker] += 1
+    # An accused worker would otherwise escape its conviction, and attack again.
+    is_evasion = finding == Finding.MISSING_STATE and standings.statuses[worker] == Status.MISMATCHED
+    is_retired = is_evasion or standings.missing_state_counts[worker] >= MAX_FAILURE_COUNT
+    standings.statuses[worker] = Status.RETIRED if is_retired else Status.SUSPENDED
+    return replace(state, standings=standings), Verdict.RETIRED if is_retired else Verdict.SUSPENDED
+
+
+def judge_result(state: AuditState, audit: Audit, result: ReplayResult) -> Finding | None:
+    """Returns what `result` shows, or None if `audit` has passed, was lost or is void."""
+    outcome, sketches = result.outcome, result.correction_sketches
+    if outcome == Outcome.MISMATCH and result.mismatched_round not in audit.rounds:
+        raise ValueError(f"mismatched_round {result.mismatched_round} is not among the rounds {audit.rounds}")
+    if outcome == Outcome.LOST:
+        return None
+    if outcome == Outcome.MISSING_STATE:
+        return Finding.MISSING_STATE
+    if outcome == Outcome.MISMATCH and audit.has_mismatched:
+        return Finding.CONFIRMED if result.is_consistent else Finding.INCONSISTENT
+    if outcome == Outcome.MISMATCH:
+        return Finding.MISMATCH
+    if sketches is None:
+        raise ValueError(
+            f"the audit of worker {audit.worker} has the outcome {outcome}, but correction_sketches is None"
+        )
+    if audit.has_mismatched:
+        return Finding.REFUTED
+    is_valid = _is_void(state, audit) or measure_correction_error(audit, sketches) <= 1
+    return None if is_valid else Finding.WRONG_CORRECTION
+
+
+def _is_void(state: AuditState, audit: Audit) -> bool:
+    """Returns whether the worker has been ordered to reset since the audited round."""
+    return bool(audit.rounds[-1] <= state.standings.voided_rounds[audit.worker])
 
 
 def apply_result(
@@ -125,34 +209,19 @@ def apply_result(
     """Ends the audit `audit_id`. An audit that is not running is ignored, so a result may be delivered twice."""
     if (audit := state.running_audits.get(audit_id)) is None:
         return state, Verdict.NONE
-    worker, outcome, correction_sketches = audit.worker, result.outcome, result.correction_sketches
-    if outcome == Outcome.MISMATCH and result.mismatched_round not in audit.rounds:
-        raise ValueError(f"mismatched_round {result.mismatched_round} is not among the rounds {audit.rounds}")
-    if outcome == Outcome.MATCH and correction_sketches is None:
-        raise ValueError(f"audit {audit_id} has the outcome {outcome}, but correction_sketches is None")
+    finding = judge_result(state, audit, result)
     state = replace(
         state, running_audits={key: other for key, other in state.running_audits.items() if key != audit_id}
     )
-    if outcome == Outcome.LOST:
-        pin = state.pins.get(worker)
+    if finding:
+        return apply_finding(state, audit.worker, finding, result.mismatched_round or audit.rounds[-1])
+    if result.outcome == Outcome.LOST:
+        pin = state.pins.get(audit.worker)
         if audit.has_mismatched or (audit.is_suspect and (pin is None or pin.priority < audit.priority)):
-            state = replace(state, pins=state.pins | {worker: audit})
+            state = replace(state, pins=state.pins | {audit.worker: audit})
         return state, Verdict.NONE
-    if outcome == Outcome.MISSING_STATE:
-        return _apply_failure(state, worker, is_state_missing=True)
-    if outcome == Outcome.MISMATCH and audit.has_mismatched:
-        state = replace(state, convicted_workers=tuple(sorted({*state.convicted_workers, worker})))
-        return _set_status(state, worker, Status.CONVICTED), Verdict.CONVICTED
-    if outcome == Outcome.MISMATCH:
-        state = _set_status(void_audits(_raise_alert(state, worker), worker), worker, Status.MISMATCHED)
-        repeat = replace(audit, rounds=(result.mismatched_round,), probe=None, has_mismatched=True)
-        return replace(state, pins=state.pins | {worker: repeat}), Verdict.REPEAT
-    if audit.has_mismatched:  # One of the two auditors is faulty, so a later round decides.
-        return _set_status(state, worker, Status.SUSPENDED), Verdict.NONE
-    if audit.rounds[-1] <= state.standings.voided_rounds[worker]:  # The worker has since been ordered to reset.
+    if _is_void(state, audit):
         return state, Verdict.NONE
-    if correction_sketches is None or not measure_correction_error(audit, correction_sketches) <= 1:
-        return _apply_failure(state, worker, is_state_missing=False)
     return _apply_pass(state, audit, result.cleared_sketch, policy), Verdict.PASSED
 
 

@@ -12,15 +12,16 @@ from pullpush.algorithm.audit.picks import update_pins
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.probes import create_probes
 from pullpush.algorithm.audit.scores import Scores, update_scores
-from pullpush.algorithm.audit.spares import update_irregularities
+from pullpush.algorithm.audit.spares import LONG_UPDATE_SPREADS, update_irregularities
 from pullpush.algorithm.audit.state import AuditState, Evidence, Status, copy_table, has_recent_failure
 from pullpush.algorithm.audit.verdicts import MAX_FAILURE_COUNT
 from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.linear_algebra import compute_distances
 from pullpush.algorithm.rules.clipping import compute_clip
 from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import RuleResult
 from pullpush.algorithm.rules.mean import compute_weighted_mean
-from pullpush.algorithm.rules.spectral import compute_coverage
+from pullpush.algorithm.rules.spectral import MIN_WEIGHT_FRACTION, compute_coverage
 from pullpush.algorithm.rules.tensor_filter import filter_tensors, normalize_tensor_trust
 from pullpush.algorithm.settings import ResolvedSettings
 
@@ -43,7 +44,7 @@ UNSEEN_ROUND_UNCERTAINTY = 1000.0
 """After rounds that the state has not seen, this factor widens each correction's tolerance. It decays with the
 correction.
 """
-_MIN_TRUST = 1e-12  # A score never takes a worker out of the quorum.
+_MIN_TRUST = 1e-12  # The tensor filter divides by sums of trusts.
 
 
 @dataclass
@@ -67,7 +68,7 @@ class AuditedRound:
 
 
 def find_weightless(state: AuditState, inputs: AuditInputs) -> Mask:
-    """Returns which contributions `weigh_round` gives no weight. They are sealed, but must not count toward Q."""
+    """Returns which contributions a verdict leaves without weight. They are sealed, but must not count toward Q."""
     standings = copy_table(state.standings, inputs.sealed.worker_count)
     workers = inputs.sealed.workers
     has_valid_state = standings.has_valid_state[workers] | inputs.is_reset | _has_unseen_rounds(state, inputs)
@@ -127,7 +128,10 @@ def _find_similar(state: AuditState, inputs: AuditInputs, policy: AuditPolicy, s
 def _compute_trust(
     state: AuditState, inputs: AuditInputs, policy: AuditPolicy, scores: Scores, is_weightless: Mask, group_size: int
 ) -> Doubles:
-    """Returns the fraction of its weight that each contribution keeps until audits decide."""
+    """Returns the fraction of its weight that each contribution keeps until audits decide.
+
+    That fraction is 0 or at least MIN_WEIGHT_FRACTION. The rule takes no weight that `inputs.quorum` needs.
+    """
     sealed = inputs.sealed
     hold_score = policy.hold_score * max(policy.warmup_round_count / inputs.round_number, 1)
     trust: Doubles = np.square(np.minimum(hold_score / scores.values, 1))
@@ -135,15 +139,18 @@ def _compute_trust(
     trust *= np.square(policy.max_reset_rate / np.maximum(reset_rates, policy.max_reset_rate))
     # More than f wrong corrections include an honest worker's, so the check's tolerance is then at fault.
     has_failed = state.standings.correction_failure_counts[sealed.workers] >= MAX_FAILURE_COUNT
-    trust[has_failed & (has_failed.sum() <= group_size)] = 0
+    is_quarantined = has_failed & (has_failed.sum() <= group_size)
     if policy.quarantines_similar_workers and has_recent_failure(state, policy.alert_round_count):
         # Auditors need many rounds for f suspects. A large shard is exempt: it is audited at once, and its absence is
         # costly.
         is_candidate = _find_similar(state, inputs, policy, scores) & ~is_weightless
         is_candidate &= sealed.shard_weights <= policy.always_audited_weight * sealed.shard_weights.sum()
         ranking = np.argsort(-scores.resemblances, kind="stable")
-        trust[ranking[is_candidate[ranking]][:group_size]] = 0
-    return np.maximum(trust, _MIN_TRUST)
+        is_quarantined[ranking[is_candidate[ranking]][:group_size]] = True
+    has_weight = ~is_quarantined & (trust >= MIN_WEIGHT_FRACTION)
+    ranking = np.lexsort((-trust, is_quarantined, is_weightless))
+    has_weight[ranking[: inputs.quorum]] = True
+    return np.where(has_weight, np.maximum(trust, MIN_WEIGHT_FRACTION), 0)
 
 
 def _create_evidence(
@@ -229,7 +236,9 @@ def weigh_round(
     tensor_trust = np.ones_like(tensor_factors)
     if group_size and policy.filters_tensors:
         factors = clip.factors[:, None] * tensor_factors
-        tensor_trust = _compute_tensor_trust(state, inputs, sketches, factors, trust, group_size)
+        tensor_trust = _compute_tensor_trust(
+            state, inputs, sketches, factors, np.maximum(trust, _MIN_TRUST), group_size
+        )
         tensor_factors *= normalize_tensor_trust(tensor_trust, trust * ~is_weightless * sealed.shard_weights)
     damping = FilterState(state.damping, worker_count=1, tensor_count=0)
     result = compute_weighted_mean(sealed, damping, trust * ~is_weightless, scores.clip_factors, tensor_factors)
@@ -250,6 +259,9 @@ def weigh_round(
     )
     state.histories.last_rounds[sealed.workers] = inputs.round_number
     state.histories.last_biases[sealed.workers] = scores.biases
+    distances = compute_distances(sealed.sketches, damping.previous_aggregate.astype(np.float64))
+    state.histories.has_long_update[sealed.workers] = distances > LONG_UPDATE_SPREADS * result.spread
+    state.standings.weighted_rounds[sealed.workers[result.weight_fractions > 0]] = inputs.round_number
     state = replace(state, aggregate_count=state.aggregate_count + 1, damping=result.state)
     state = replace(state, newest_evidence=evidence, revealable_evidence=state.newest_evidence)
     return AuditedRound(result, update_pins(state, policy), scores.values, correction_factor)

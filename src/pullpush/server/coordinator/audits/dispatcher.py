@@ -1,5 +1,6 @@
 """Assigns audits and applies their results: a pure state machine that takes the time as an argument."""
 
+import dataclasses
 import logging
 
 import numpy as np
@@ -148,7 +149,7 @@ class AuditDispatcher:
         rounds = running.rounds if result.mismatched_round is None else (result.mismatched_round,)
         accusation = ledger.accusations.get(task.worker) if running.has_mismatched else None
         if accusation and result.outcome == Outcome.MISMATCH and digest != accusation.digest:
-            result = ReplayResult(Outcome.MISSING_STATE)
+            result = dataclasses.replace(result, is_consistent=False)
             detail = f"the replays of {accusation.auditor} and {name} also differ from each other; {detail}"
         state, verdict = apply_result(self.history.state, audit.rule_id, result, POLICY)
         if result.correction_sketches is not None and verdict in (Verdict.PASSED, Verdict.RESET):

@@ -128,9 +128,7 @@ class AuditHistory(Struct, frozen=True):
         if tenures == previous:
             return self
         changed = {worker for worker, _ in tenures.items() ^ previous.items()}
-        state = self.state
-        for worker in changed:
-            state = replace_worker(state, worker)
+        state = replace_worker(self.state, *changed)
         contributions = {key: entries for key, entries in self.ledger.contributions.items() if key not in changed}
         ledger = replace(
             self.ledger, contributions=contributions, unreset_workers=self.ledger.unreset_workers - changed

@@ -130,6 +130,7 @@ class AuditKeeper:
             secret=self._secret,
             contributions=dict(sorted(contributions.items())),
             weightless=self._select_weightless(contributions),
+            quorum=config.quorum,
             step_fraction=(run.head.commit.next_local_steps or config.run.local_steps) / config.run.local_steps,
             shard_sizes=config.shard_sizes,
             is_in_use=~np.isin(np.arange(config.worker_count), roster.drained_indices),

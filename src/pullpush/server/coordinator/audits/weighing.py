@@ -106,6 +106,7 @@ class SealedAudits:
     contributions: Mapping[int, Contribution]
     """In ascending order of the workers."""
     weightless: Set[int]
+    quorum: int
     step_fraction: float
     """The steps of this round over `run.local_steps`. It is below 1 while the run is late for `finish_by`."""
     shard_sizes: list[float]
@@ -137,6 +138,7 @@ class SealedAudits:
             shard_sizes=np.array(self.shard_sizes),
             is_in_use=self.is_in_use,
             has_auditor=self.has_auditor,
+            quorum=self.quorum,
         )
         is_weightless = np.isin(sealed.workers, list(self.weightless))
         weighed = weigh_round(state, inputs, self.settings, POLICY, self.secret, is_weightless)
