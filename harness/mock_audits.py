@@ -238,7 +238,9 @@ class MockFleet:
 
 
 @contextlib.contextmanager
-def start_mock_fleet(directory, *, tensors=TENSORS, rounds=200, quorum=3, takeover_seconds=None, **options):
+def start_mock_fleet(
+    directory, *, tensors=TENSORS, rounds=200, quorum=3, takeover_seconds=None, has_polled=True, **options
+):
     """`options` are those of `LocalCluster.create`."""
     run = RunSettings(rounds=rounds, local_steps=10, quorum=quorum, takeover_seconds=takeover_seconds)
     options = {"worker_count": 5, "auditor_count": 1, "sketch_seed": 0, "algorithm": SETTINGS} | options
@@ -249,7 +251,7 @@ def start_mock_fleet(directory, *, tensors=TENSORS, rounds=200, quorum=3, takeov
         thread = LoopThread()
         fleet = MockFleet(cluster, client, thread)
         try:
-            for auditor in fleet.auditors:
+            for auditor in fleet.auditors if has_polled else ():
                 auditor.poll(has_idle_slot=False)
             for index in range(options["worker_count"]):
                 fleet.start_worker(index)

@@ -15,7 +15,7 @@ from benchmarks.simulation.problem import Scenario, get_learning_rate
 from pullpush.algorithm.audit.corrections import apply_aggregate_sketch, fold_sketches
 from pullpush.algorithm.audit.inputs import AuditInputs
 from pullpush.algorithm.audit.policy import AuditPolicy
-from pullpush.algorithm.audit.spares import list_replacements, replace_worker
+from pullpush.algorithm.audit.spares import ReplacementReason, list_replacements, replace_worker
 from pullpush.algorithm.audit.state import Status, create_state
 from pullpush.algorithm.audit.verdicts import Verdict, find_pause_reason
 from pullpush.algorithm.audit.weights import weigh_round
@@ -176,7 +176,11 @@ class AuditedSimulation(Simulation):
         if reason := find_pause_reason(self.audit_state.convicted_workers, byzantine_count):
             raise RuntimeError(reason)
         spare_count = int(self.options.spare_fraction * len(self.states) + 1e-9) - len(self.replacements)
-        for worker, reason in list_replacements(self.audit_state, self.shard_sizes, self.policy)[:spare_count]:
+        # The simulated auditors always run a second replay. An index gets no second spare for the same reason.
+        used = {(worker, reason) for _, worker, reason in self.replacements}
+        listed = list_replacements(self.audit_state, self.shard_sizes, self.policy)
+        due = [entry for entry in listed if entry[1] != ReplacementReason.MISMATCHED and entry not in used]
+        for worker, reason in due[:spare_count]:
             self.audit_state = replace_worker(self.audit_state, worker)
             self.replacements.append((self.round_number, worker, reason))
             self.set_shard(worker, self.problem.shards[worker])

@@ -154,7 +154,7 @@ def test_random_audit_raises_no_allowance():
 def test_mismatch_removes_the_weight_at_once_and_convicts_when_repeated(fleet):
     assert fleet.audit_worker(0, Outcome.MISMATCH) == Verdict.REPEAT
     assert fleet.run_rounds(40)[0] == 0
-    assert (fleet.state.convicted_workers, get_replacements(fleet)) == ((), {})
+    assert (fleet.state.convicted_workers, get_replacements(fleet)) == ((), {0: "mismatched"})
     assert fleet.audit_worker(0, Outcome.LOST) == Verdict.NONE
     audit_id = fleet.assign_audit()
     assert fleet.state.running_audits[audit_id].rounds == (9,)

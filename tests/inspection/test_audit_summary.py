@@ -57,6 +57,14 @@ def test_shard_without_an_auditor_degrades_the_run_even_if_one_returns(archive):
         check_run_outcome(summary | {"gate": {"state": "unchecked", "reason": ""}}, archive)
 
 
+def test_run_that_ends_with_an_open_accusation_is_degraded(archive):
+    """WRONG-1037"""
+    accusations = create_events((1, "repeat", (1,)), (2, "repeat", (1,)))
+    statistics = create_statistics(archive, round_3=accusations, round_4=create_events((1, "replaced", ())))
+    summary = summarize_statistics(statistics)
+    assert summary["degradations"] == ["a replay of worker 2 differed, and no second replay decided why"]
+
+
 def test_short_run_without_a_passed_audit_has_a_warning(archive):
     summary = summarize_statistics(create_statistics(archive))
     assert (summary["degradations"], summary["warnings"][0]) == (

@@ -24,7 +24,7 @@ class AuditedRounds:
     def __init__(self):
         self.fleet = AuditFleet(WORKER_COUNT)
         self.roster = Membership.from_config(create_config(WORKER_COUNT)).roster
-        self.dispatcher = AuditDispatcher(AuditHistory(self.fleet.state), self.fleet.secret, now=0)
+        self.dispatcher = AuditDispatcher(AuditHistory(self.fleet.state), self.fleet.secret)
         auditor = AuditorSpec(name="auditor", host="localhost", port=1)
         self.dispatcher.pool.set_fleet([auditor], ["a"] * WORKER_COUNT, self.dispatcher.history)
         self.now = 0

@@ -14,7 +14,7 @@ from pullpush.protocol import roster_changes
 from pullpush.protocol.audit import AuditorPoll, ReplayClaim
 from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.roster import Dismissal
+from pullpush.protocol.roster import Dismissal, Spare
 from pullpush.server.coordinator.audits import dismissals
 from pullpush.server.coordinator.audits.auditors import AuditorPool
 from pullpush.server.coordinator.audits.history import AuditHistory, Ledger
@@ -75,24 +75,81 @@ def test_wrong_corrections_of_more_than_f_workers_cost_no_index(failing_count, e
         fleet.run_rounds(2)
         for worker in range(failing_count):
             assert fleet.audit_worker(worker, correction_error=1e6) == Verdict.RESET
-    queue = dismissals.ReplacementQueue()
-    queue.update_entries(fleet.state, Membership.from_config(config).roster, config, now=0)
-    assert len(queue.list_due(takeover_seconds=60, now=0)) == expected_count
+    due = dismissals.ReplacementQueue().list_due(fleet.state, Membership.from_config(config).roster, config, 0)
+    assert len(due) == expected_count
+
+
+class ListedFleet(AuditFleet):
+    """20 workers and their replacement queue, with `takeover_seconds` = 60."""
+
+    def __init__(self, **roster_changes):
+        super().__init__(20)
+        self.config = create_config(20)
+        self.roster = replace(Membership.from_config(self.config).roster, **roster_changes)
+        self.queue = dismissals.ReplacementQueue()
+
+    def list_due(self, seconds):
+        return self.queue.list_due(self.state, self.roster, self.config, seconds)
 
 
 def test_irregular_worker_is_replaced_only_after_takeover_seconds():
-    config = create_config(20)
-    roster = Membership.from_config(config).roster
-    fleet = AuditFleet(20)
+    fleet = ListedFleet()
     fleet.run_rounds(20, absent=[7])
-    queue = dismissals.ReplacementQueue()
-    for now in (0, 30):
-        queue.update_entries(fleet.state, roster, config, now)
-    assert queue.list_due(takeover_seconds=60, now=59) == []
-    assert queue.list_due(takeover_seconds=60, now=60) == [Dismissal(worker=7, host="worker-7", reason="absent")]
+    assert fleet.list_due(30) == []
+    fleet.run_rounds(absent=[7])
+    assert fleet.list_due(29) == []
+    assert fleet.list_due(1) == [Dismissal(worker=7, host="worker-7", reason="absent")]
     fleet.run_rounds(10)
-    queue.update_entries(fleet.state, roster, config, now=50)
-    assert queue.list_due(takeover_seconds=60, now=60) == []
+    assert fleet.list_due(1) == []
+
+
+@pytest.mark.parametrize("behavior", [{"absent": [7]}, {"resets": [7]}, {"step_fractions": {7: 0.1}}])
+def test_worker_that_has_recovered_keeps_its_index_even_after_another_irregular_round(behavior):
+    """WRONG-1036"""
+    fleet = ListedFleet()
+    for _ in range(60):
+        fleet.run_rounds(**behavior)
+        due = fleet.list_due(5)
+    assert len(due) == 1
+    for options in ({}, {}, behavior, {}):
+        fleet.run_rounds(**options)
+        assert fleet.list_due(5) == []
+
+
+def test_three_restarts_cost_no_index_however_long_a_round_takes():
+    """WRONG-1036"""
+    fleet = ListedFleet()
+    for resets in ([], [7], [], [7], [], [7], [], []):
+        fleet.run_rounds(resets=resets)
+        assert fleet.list_due(100) == []
+
+
+def test_added_index_that_has_never_contributed_gets_no_spare():
+    """WRONG-1036"""
+    fleet = ListedFleet(pending_indices=(7,))
+    for _ in range(30):
+        fleet.run_rounds(absent=[7])
+        assert fleet.list_due(100) == []
+
+
+def test_index_gets_no_second_spare_for_the_reason_of_the_first():
+    """WRONG-1043"""
+    membership = create_membership()
+    spares = (Spare(host="spare"), Spare(host="second-spare"))
+    membership = replace(membership, roster=replace(membership.roster, spares=spares))
+    hosts = {spare.host for spare in spares}
+    first = Dismissal(worker=0, host="first", reason="resets")
+    replaced = dismissals.plan_replacements(membership, [first], hosts)
+    assert dismissals.plan_replacements(replaced, [replace(first, host="spare")], hosts) == replaced
+    absence = replace(first, host="spare", reason="absent")
+    assert dismissals.plan_replacements(replaced, [absence], hosts).roster.hosts[0] == "second-spare"
+
+
+def test_index_that_lost_its_host_for_one_mismatch_counts_toward_the_pause_until_a_pardon():
+    replaced = dismissals.add_dismissals(create_membership(), [replace(CONVICTION, reason="mismatched")])
+    pardoned, algorithm = dismissals.plan_pardon(replaced, {1}, AuditFleet(6).state), create_config().algorithm
+    assert "replays of workers [1, 4] differ" in dismissals.find_pause_reason(replaced.roster, [4], algorithm)
+    assert dismissals.find_pause_reason(pardoned.roster, [4], algorithm) is None
 
 
 def test_no_audit_includes_or_spans_a_calibration_round_and_it_leaves_the_tolerances():
@@ -144,7 +201,7 @@ def test_attackers_that_hold_all_shards_of_an_auditor_cannot_claim_another_envir
     claim = ReplayClaim(state_hash="", batch_count=1, is_reset=True, rate_sums=b"", environment_hash="unknown")
     contribution = AuditedContribution(header=replace(create_header(), replay=claim), slice_hashes=(), gain_factor=1)
     history = AuditHistory(AuditFleet(10).state, Ledger(contributions={0: (contribution,)}))
-    pool = AuditorPool(now=0)
+    pool = AuditorPool()
     pool.set_fleet([AuditorSpec(name="auditor", host="localhost", port=1, site="a")], ["a", *"b" * 9], history)
     pool.add_poll("auditor", AuditorPoll(incarnation="first", environment={"device": "cpu"}), now=0)
-    assert pool.find_unverifiable({0: claim}, now=0) == {0}
+    assert pool.find_unverifiable({0: claim}) == {0}

@@ -241,10 +241,13 @@ def test_worker_keeps_a_state_for_as_long_as_a_successor_could_ask_for_it(tmp_pa
         auditor.report(task)  # The stored history still has this audit.
         wait_until(lambda: not fleet.workers[0].announcement.audit.requests)
         assert 2 in fleet.workers[0].announcement.audit.retained_rounds
+        wait_until(lambda: [finding.kind for finding in fleet.get_roster().audit_facts.findings] == ["refuted"])
         epoch = fleet.workers[0].announcement.epoch
         fleet.cluster.processes[fleet.get_status().leader].kill()
         fleet.wait_for_announcement(lambda announcement: announcement.epoch > epoch)
-        assert auditor.take_task(0).contributions == task.contributions
+        assert 2 in fleet.workers[0].announcement.audit.retained_rounds
+        status = fleet.get_status().audits
+        assert (status.accused_workers, status.suspended_workers) == ([], [0])
 
 
 def test_resume_ends_the_audits_of_earlier_rounds_and_keeps_the_convictions(tmp_path):

@@ -1,5 +1,6 @@
 """Real servers of an audited run, with mock workers and auditors."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
@@ -139,6 +140,32 @@ def test_too_many_convictions_pause_the_run_until_a_pardon_readmits_the_hosts(tm
         assert list_verdicts(fleet, 0) == list_verdicts(fleet, 1) == ["repeat", "convicted", "pardoned"]
 
 
+def test_pardoned_worker_has_takeover_seconds_to_return(tmp_path):
+    """WRONG-1036: worker 2 stops after the convictions, so its absence shows that the timeout has passed."""
+    with start_mock_fleet(tmp_path, spare_count=1, takeover_seconds=3, quorum=2) as fleet:
+        fleet.run_rounds(3)
+        fleet.convict(0)
+        fleet.run_rounds()
+        fleet.convict(1)
+        fleet.stop_worker(2)
+        time.sleep(4)
+        fleet.report_hosts()
+        fleet.pardon(0, 1)
+        handovers = wait_until(lambda: fleet.report_hosts() and fleet.get_roster().handovers)
+        assert [handover.worker for handover in handovers] == [2]
+
+
+def test_draining_convicted_workers_does_not_pause_the_run(tmp_path):
+    """HANG-1030"""
+    with start_mock_fleet(tmp_path, worker_count=10, quorum=5) as fleet:
+        fleet.run_rounds(3)
+        for worker in (0, 1):
+            fleet.convict(worker)
+            fleet.run_rounds()
+        fleet.client.drain(0, 1)
+        assert fleet.run_rounds().contributors == tuple(range(2, 10))
+
+
 def test_conviction_that_leaves_no_quorum_pauses_the_run_until_a_spare_comes(tmp_path):
     with start_mock_fleet(tmp_path, spare_count=1, quorum=5) as fleet:
         (auditor,) = fleet.auditors
@@ -214,8 +241,7 @@ def test_run_is_degraded_after_50_rounds_without_an_auditor_and_the_final_round_
 
 
 def test_worker_waits_for_its_auditor_in_one_request(tmp_path):
-    with start_mock_fleet(tmp_path) as fleet, ThreadPoolExecutor() as executor:
-        fleet.restart_servers()  # The new leader has had no poll.
+    with start_mock_fleet(tmp_path, has_polled=False) as fleet, ThreadPoolExecutor() as executor:
         waiting = executor.submit(fleet.call, Identity("worker", "0"), routes.AUDITORS_READY, None)
         assert not wait([waiting], timeout=2).done
         fleet.auditors[0].poll(has_idle_slot=False)

@@ -5,8 +5,10 @@ import pytest
 from harness.mock_audits import start_mock_fleet, wait_until
 from pullpush.algorithm.audit.state import create_state
 from pullpush.config import AuditorSpec
+from pullpush.protocol import routes
 from pullpush.server.coordinator.audits.auditors import AuditorPool
 from pullpush.server.coordinator.audits.history import AuditHistory
+from pullpush.transport.credentials import Identity
 
 
 def list_failures(fleet):
@@ -43,10 +45,50 @@ def test_mismatches_that_differ_from_each_other_convict_nobody(tmp_path):
 
 
 def test_accuser_does_not_confirm_its_own_mismatch_while_another_auditor_is_absent():
-    pool = AuditorPool(now=0)
+    pool = AuditorPool()
     specs = [AuditorSpec(name=name, host="localhost", port=1, site=name[0]) for name in ("a1", "a2", "b1")]
     pool.set_fleet(specs, ["a", "b"], AuditHistory(create_state(2, 1)))
     assert pool.has_other_auditor("a1", 0) and not pool.has_other_auditor("b1", 1)
+
+
+def test_spare_takes_the_index_of_an_accused_worker_whose_second_auditor_stays_absent(tmp_path):
+    """WRONG-1037"""
+    with start_mock_fleet(tmp_path, auditor_count=2, spare_count=1, takeover_seconds=1) as fleet:
+        first, second = fleet.auditors
+        fleet.run_rounds(3)
+        second.report(second.poll(), "lost")
+        first.report(first.take_task(1), "mismatch")
+        assert fleet.get_status().audits.accused_workers == [1]
+        wait_until(lambda: fleet.report_hosts().hosts[1] == "spare-0")
+        fleet.start_worker(1, "spare-0")
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+        assert list_failures(fleet) == [(1, "repeat"), (1, "replaced")]
+        assert not fleet.get_roster().convicted_hosts
+
+
+def test_successor_knows_the_mismatches_that_paused_the_run_and_an_absent_auditors_environment(tmp_path):
+    """WRONG-1038"""
+    with start_mock_fleet(tmp_path, auditor_count=2) as fleet:
+        first, second = fleet.auditors
+        fleet.run_rounds(3)
+        first.report(first.take_task(0), "mismatch")
+        fleet.run_rounds()
+        first.report(first.take_task(1), "mismatch")
+        second.incarnation, second.environment = "upgraded", {"device": "other"}
+        second.poll(has_idle_slot=False)
+        wait_until(lambda: len(fleet.get_roster().audit_facts.environments) == 2)
+        fleet.restart_servers()
+        first.poll(has_idle_slot=False)
+        assert fleet.get_status().audits.accused_workers == [0, 1]
+        assert "replays of workers [0, 1] differ" in fleet.get_status().reason
+        reply = fleet.call(Identity("worker", "2"), routes.JOIN, None)
+        assert reply.auditor_environments == (first.environment, second.environment)
+
+        second.incarnation, second.environment = "restored", first.environment
+        second.report(second.take_task(1))
+        fleet.send_contributions()
+        wait_until(lambda: fleet.client.get_head().round == 5)
+        assert [verdict for worker, verdict in list_failures(fleet) if worker == 1] == ["repeat", "suspended"]
 
 
 def test_single_auditor_that_matches_no_later_round_pauses_the_run_until_it_is_repaired(tmp_path):

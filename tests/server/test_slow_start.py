@@ -24,12 +24,9 @@ def find_replacement_round(get_phase, round_count):
     roster = Membership.from_config(config).roster
     fleet, queue = AuditFleet(20), ReplacementQueue()
     for number in range(1, round_count + 1):
-        phase, now = get_phase(number), number * ROUND_SECONDS
+        phase = get_phase(number)
         fleet.run_rounds(absent=[] if phase == "sealed" else [7])
-        queue.update_entries(fleet.state, roster, config, now)
-        sealed, starting = ({7} if phase == name else set() for name in ("sealed", "starting"))
-        queue.postpone_absences(sealed, starting, TAKEOVER_SECONDS, now)
-        if queue.list_due(TAKEOVER_SECONDS, now):
+        if queue.list_due(fleet.state, roster, config, ROUND_SECONDS, starting={7} if phase == "starting" else set()):
             return number
     return None
 

@@ -15,7 +15,7 @@ from pullpush.auditor.fork_server import ForkServer
 from pullpush.auditor.model_cache import ModelCache
 from pullpush.auditor.replay_process import ReplayError, ReplayProcess, ReplayTimeoutError, start_replay
 from pullpush.auditor.self_test import ScriptProfile
-from pullpush.auditor.state_inbox import StateInbox
+from pullpush.auditor.state_inbox import Delivery, StateInbox
 from pullpush.concurrency import TRANSIENT_ERRORS
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
@@ -28,8 +28,8 @@ _TIMEOUT_FACTOR = 10
 """Multiplies the self-test's durations. A later round can train more layers, and replays share the machine."""
 _PROMPT_SECONDS = 3.0
 _PROMPT_BYTES_PER_SECOND = 50e6
-"""If a state takes longer than _PROMPT_SECONDS plus its size at this rate, its audit counts as stalled, and the auditor
-accepts further audits.
+"""If a state takes longer than _PROMPT_SECONDS plus its size at this rate, its audit counts as stalled. The auditor
+then accepts further audits, unless the upload is in progress.
 """
 _MAX_DETAIL_LENGTH = 600
 
@@ -41,8 +41,16 @@ class Audit:
     task: AuditTask
     is_stalled: bool = False
     """Whether the audit only waits for the worker's state, or for the leader to accept its report."""
+    awaited: Delivery | None = None
+    """The state for which the audit has stalled, until it arrives."""
+    state_seconds: float = 0.0
     seconds: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """The duration of each phase. The waits for the state and for the script's start overlap the earlier phases."""
+
+    @property
+    def holds_slot(self) -> bool:
+        """Whether the audit uses the CPU or the link."""
+        return not self.is_stalled or bool(self.awaited and self.awaited.is_in_progress)
 
     @contextlib.contextmanager
     def measure_phase(self, name: str) -> Iterator[None]:
@@ -89,6 +97,8 @@ class Replayer:
             cleared_sketch=result.cleared_sketch,
             detail=_shorten_text(result.detail),
             replay_seconds=audit.seconds["replay"],
+            state_seconds=audit.state_seconds,
+            is_timeout=audit.awaited is not None and not audit.awaited.is_done,
         )
 
     async def _judge_task(self, audit: Audit, inputs: ReplayInputs) -> ReplayResult:
@@ -112,10 +122,11 @@ class Replayer:
                     with audit.measure_phase("state"):
                         if not await self.inbox.wait_for_answer(delivery, prompt_seconds):
                             await early_start.aclose()
-                            process, audit.is_stalled = None, True
+                            process, audit.is_stalled, audit.awaited = None, True, delivery
                         if problem := await self.inbox.wait_for_state(delivery, self.profile.state_size):
                             return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
-                    audit.is_stalled = False
+                    audit.is_stalled, audit.awaited = False, None
+                    audit.state_seconds = delivery.received_at - delivery.expected_at
             for chain in _split_at_resets(rounds):
                 job = replace(
                     self.profile.create_job(chain, self.sketch_seed), saves_last_state=task.needs_cleared_sketch

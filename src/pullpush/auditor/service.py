@@ -115,6 +115,7 @@ class Auditor(Service):
                 incarnation=incarnation,
                 environment=profile.environment,
                 running_audit_ids=tuple(self._audits),
+                awaited_audit_ids=tuple(key for key, audit in self._audits.items() if audit.awaited),
                 has_idle_slot=has_idle_slot,
             )
             try:
@@ -131,7 +132,9 @@ class Auditor(Service):
                 await asyncio.sleep(0.02)
 
     def _has_idle_slot(self) -> bool:
-        return sum(not audit.is_stalled for audit in self._audits.values()) <= self._spec.count
+        # If only slow uploads hold the slots, one more audit shows the leader whether the link is the cause.
+        audits = [audit for audit in self._audits.values() if audit.holds_slot]
+        return len(audits) <= self._spec.count + all(audit.awaited for audit in audits)
 
     async def _read_first_record(self) -> Record:
         while True:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -15,6 +16,8 @@ STATE_TIMEOUT_SECONDS = 30.0
 """Long enough for a launcher to restart a worker, which then serves its stored states."""
 _MIN_BYTES_PER_SECOND = 5e6
 _MAX_POLL_SECONDS = 2.0
+_PROGRESS_SECONDS = 3.0
+"""An upload is in progress if a byte has arrived within this time."""
 _WRITE_SIZE = 2**22
 
 
@@ -30,22 +33,37 @@ class Delivery:
     error: OSError | None = None
     """A failure of this machine's disk."""
     uploads: list[asyncio.Task[object]] = field(default_factory=list)
+    expected_at: float = field(default_factory=time.monotonic)
+    received_at: float = -math.inf
+    """When the newest byte arrived."""
+    charged_seconds: float = 0.0
+    """The time that counts toward the timeout."""
+
+    @property
+    def is_in_progress(self) -> bool:
+        """Whether the upload is using the link."""
+        return not self.is_done and time.monotonic() < self.received_at + _PROGRESS_SECONDS
 
 
 class StateInbox:
-    """Receives states. Timeouts run only while the leader answers, since workers get their requests from the leader."""
+    """Receives states. Timeouts run only while the leader answers, since workers get their requests from the leader.
+
+    Uploads that are in progress together share the link, so they share the time too.
+    """
 
     def __init__(self, max_state_size: int) -> None:
         self.max_state_size = max_state_size
         self._deliveries: dict[tuple[str, ...], Delivery] = {}
-        self._contact_seconds = 0.0
         self._polled_at = time.monotonic()
         self._changed = Signal()
 
     def record_leader_contact(self) -> None:
         """Call after each poll that the leader has answered."""
         now = time.monotonic()
-        self._contact_seconds += min(now - self._polled_at, _MAX_POLL_SECONDS)
+        seconds = min(now - self._polled_at, _MAX_POLL_SECONDS)
+        flags = [delivery.is_in_progress for delivery in self._deliveries.values()]
+        for delivery, is_in_progress in zip(self._deliveries.values(), flags, strict=True):
+            delivery.charged_seconds += seconds / sum(flags) if is_in_progress else seconds
         self._polled_at = now
         self._changed.notify()
 
@@ -71,8 +89,8 @@ class StateInbox:
         The leader counts a missing state only after a retry at an auditor that other workers have reached meanwhile.
         """
         timeout_seconds = STATE_TIMEOUT_SECONDS + expected_size / _MIN_BYTES_PER_SECOND
-        deadline = self._contact_seconds + timeout_seconds
-        await self._changed.wait_until(lambda: delivery.is_done or self._contact_seconds >= deadline)
+        deadline = delivery.charged_seconds + timeout_seconds
+        await self._changed.wait_until(lambda: delivery.is_done or delivery.charged_seconds >= deadline)
         if delivery.error:
             raise UnavailableError(f"the state cannot be stored: {delivery.error}")
         return delivery.problem if delivery.is_done else f"the worker sent no state in {timeout_seconds:.0f} s"
@@ -95,21 +113,23 @@ class StateInbox:
         elif size > self.max_state_size:
             delivery.problem = f"the state has {size} bytes; the limit is {self.max_state_size}"
         else:
-            delivery.error = await _store_body(call, delivery.path, size)
+            delivery.error = await _store_body(call, delivery, size)
         delivery.is_done, delivery.uploads = True, []
         self._changed.notify()
         return True
 
 
-async def _store_body(call: Call, path: Path, size: int) -> OSError | None:
-    """Writes the body to `path`. Returns a disk error; raises a connection error, after which the worker retries."""
+async def _store_body(call: Call, delivery: Delivery, size: int) -> OSError | None:
+    """Stores the body. Returns a disk error; raises a connection error, after which the worker retries."""
     for offset in range(0, size, _WRITE_SIZE):
+        piece, piece_size = bytearray(), min(_WRITE_SIZE, size - offset)
+        while len(piece) < piece_size:
+            if not (data := await call.request.content.read(piece_size - len(piece))):
+                raise RefusedError("truncated", "the body ended before its declared length")
+            piece += data
+            delivery.received_at = time.monotonic()
         try:
-            piece = await call.request.content.readexactly(min(_WRITE_SIZE, size - offset))
-        except asyncio.IncompleteReadError:
-            raise RefusedError("truncated", "the body ended before its declared length") from None
-        try:
-            with path.open("ab" if offset else "wb") as file:
+            with delivery.path.open("ab" if offset else "wb") as file:
                 file.write(piece)
         except OSError as error:
             return error

@@ -25,9 +25,11 @@ def summarize_audits(records: Sequence[Record]) -> AuditStatus | None:
             convicted.discard(event.worker)
         elif event.verdict == "passed":
             verified_rounds[event.worker] = max((verified_rounds[event.worker], *event.rounds))
+    last_verdicts = {event.worker: event.verdict for event in events}
     return AuditStatus(
         verdict_counts=dict(Counter(event.verdict for event in events)),
         convicted_workers=sorted(convicted),
+        accused_workers=sorted(worker for worker, verdict in last_verdicts.items() if verdict == "repeat"),
         unaudited_workers=sorted({index for record in records for index in record.unaudited_workers}),
         verified_rounds=verified_rounds,
     )

@@ -81,6 +81,9 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
         shortfalls.append(Shortfall(describe_unaudited_workers(audits), is_severe=True))
     elif audits and round_count and not any(audits.verified_rounds):
         shortfalls.append(Shortfall("no worker has passed an audit, so none is verified"))
+    if audits and audits.accused_workers and statistics.records[-1].commit.is_final:
+        message = f"a replay of {format_indices(audits.accused_workers)} differed, and no second replay decided why"
+        shortfalls.append(Shortfall(message, is_severe=True))
     if audits and (unreplaced := sorted(set(audits.convicted_workers).intersection(statistics.records[-1].revoked))):
         shortfalls.append(Shortfall(f"no spare took over the data of the convicted {format_indices(unreplaced)}"))
     faulty_sites = _find_faulty_sites(statistics, settings.get("algorithm.byzantine_fraction", 0.0))

@@ -70,6 +70,8 @@ class AuditorPoll(Struct, frozen=True, kw_only=True):
     environment: ReplayEnvironment
     running_audit_ids: tuple[int, ...] = ()
     """The leader treats any other audit of this auditor as lost."""
+    awaited_audit_ids: tuple[int, ...] = ()
+    """The running audits whose state has taken longer than a transfer should."""
     has_idle_slot: bool = True
 
 
@@ -90,6 +92,10 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     detail: str = ""
     """What differed or failed, for the operator."""
     replay_seconds: float = 0.0
+    state_seconds: float = 0.0
+    """The time from the audit's start until the worker's state had arrived."""
+    is_timeout: bool = False
+    """With `missing_state`: whether no complete answer arrived, which can be the fault of the link."""
 
 
 class AuditEvent(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -105,6 +111,42 @@ class AuditEvent(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The auditor's text, or with `replaced` the `ReplacementReason` for which a spare has taken the index."""
 
 
+class AuditFinding(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """An audit that did not pass, with all that a leader needs to apply it."""
+
+    kind: str
+    """A value of `verdicts.Finding`."""
+    worker: int
+    host: str
+    rounds: tuple[int, ...]
+    auditor: str
+    incarnation: str
+    detail: str = ""
+    digest: str = ""
+    is_first_round: bool = False
+    """With a mismatch: whether the replay began with the round that differs."""
+
+
+class AuditorEnvironment(Struct, frozen=True):
+    """The environment that the auditors `names` have last reported."""
+
+    names: tuple[str, ...]
+    environment: ReplayEnvironment
+
+
+class AuditFacts(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What a leader learns between two commits and its successor must know. It is committed in the roster."""
+
+    environments: tuple[AuditorEnvironment, ...] = ()
+    findings: tuple[AuditFinding, ...] = ()
+    """The findings since the commit of `head_attempt`, in order. The state of any later round includes them."""
+    head_attempt: str = ""
+
+    def get_environments(self) -> dict[str, ReplayEnvironment]:
+        """Returns the environment of each auditor that has ever polled."""
+        return {name: entry.environment for entry in self.environments for name in entry.names}
+
+
 class AuditStatus(Struct, frozen=True, kw_only=True):
     """The leader's view of the audits, for `status` and the metrics."""
 
@@ -116,6 +158,8 @@ class AuditStatus(Struct, frozen=True, kw_only=True):
     verdict_counts: dict[str, int] = {}
     """The number of events of each `AuditEvent.verdict` in the whole run."""
     convicted_workers: list[int] = []
+    accused_workers: list[int] = []
+    """Workers that await a second replay."""
     suspended_workers: list[int] = []
     """Workers that have no weight until an audit passes."""
     unaudited_workers: list[int] = []

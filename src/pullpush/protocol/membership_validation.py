@@ -110,6 +110,8 @@ def _find_history_problem(committed: Membership, changed: Membership) -> str | N
         return f"the change readmits {', '.join(sorted(map(str, readmitted)))}, but a revocation cannot be undone"
     if after.dismissals != before.dismissals:
         return "only the audits and `pullpush pardon` change roster.dismissals"
+    if after.audit_facts != before.audit_facts:
+        return "only the audits change roster.audit_facts"
     if after.handovers[: len(before.handovers)] != before.handovers:
         return "roster.handovers can only be extended"
     return _find_handover_problem(before, after)

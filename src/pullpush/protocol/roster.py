@@ -10,9 +10,11 @@ from msgspec.structs import replace
 
 from pullpush.config import AuditorSpec, Config
 from pullpush.errors import RefusedError
+from pullpush.protocol.audit import AuditFacts
 
 DEFAULT_TAKEOVER_SECONDS = 60.0
 CONVICTION_REASON = "convicted"
+_NO_AUDIT_FACTS = AuditFacts()
 
 
 class Spare(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -78,6 +80,7 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
     pending_indices: tuple[int, ...] = ()
     """The indices added after round 0. Each counts toward the default quorum once it has contributed."""
     takeover_seconds: float = DEFAULT_TAKEOVER_SECONDS
+    audit_facts: AuditFacts = _NO_AUDIT_FACTS
 
     @classmethod
     def from_config(cls, config: Config) -> "Roster":

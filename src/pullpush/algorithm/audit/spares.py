@@ -45,7 +45,7 @@ class ReplacementReason(StrEnum):
 
     CONVICTED = "convicted"
     MISMATCHED = "mismatched"
-    """No auditor is available for the second replay."""
+    """A spare takes over only if no auditor is available for the second replay."""
     MISSING_STATES = "missing_states"
     WRONG_CORRECTIONS = "wrong_corrections"
     RESETS = "resets"
@@ -82,6 +82,7 @@ def list_replacements(
     histories, standings = state.histories, state.standings
     masks = {
         ReplacementReason.CONVICTED: standings.statuses == Status.CONVICTED,
+        ReplacementReason.MISMATCHED: standings.statuses == Status.MISMATCHED,
         ReplacementReason.MISSING_STATES: standings.statuses == Status.RETIRED,
         ReplacementReason.WRONG_CORRECTIONS: standings.correction_failure_counts >= MAX_FAILURE_COUNT,
     }

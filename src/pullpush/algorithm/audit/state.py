@@ -261,6 +261,11 @@ def has_recent_failure(state: AuditState, round_count: int) -> bool:
     return state.failure_round is not None and state.round_number <= state.failure_round + round_count
 
 
+def remove_audit(state: AuditState, audit_id: int) -> AuditState:
+    """Returns `state` without the running audit `audit_id`."""
+    return replace(state, running_audits={key: audit for key, audit in state.running_audits.items() if key != audit_id})
+
+
 def void_audits(state: AuditState, *workers: int) -> AuditState:
     """Returns `state` without the pins and the audits of `workers`, whose past rounds can no longer be picked."""
     standings, voided = copy_table(state.standings), set(workers)

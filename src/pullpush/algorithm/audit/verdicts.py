@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.audit.corrections import measure_correction_error
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.probes import measure_explained_fraction
-from pullpush.algorithm.audit.state import BIAS_COUNT, Audit, AuditState, Status, copy_table, void_audits
+from pullpush.algorithm.audit.state import BIAS_COUNT, Audit, AuditState, Status, copy_table, remove_audit, void_audits
 from pullpush.algorithm.kernels import Floats
 
 MAX_FAILURE_COUNT = 2
@@ -210,9 +210,7 @@ def apply_result(
     if (audit := state.running_audits.get(audit_id)) is None:
         return state, Verdict.NONE
     finding = judge_result(state, audit, result)
-    state = replace(
-        state, running_audits={key: other for key, other in state.running_audits.items() if key != audit_id}
-    )
+    state = remove_audit(state, audit_id)
     if finding:
         return apply_finding(state, audit.worker, finding, result.mismatched_round or audit.rounds[-1])
     if result.outcome == Outcome.LOST:

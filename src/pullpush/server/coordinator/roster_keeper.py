@@ -5,7 +5,6 @@ import logging
 import time
 from collections.abc import Collection, Set
 
-from pullpush.algorithm.audit.verdicts import find_pause_reason
 from pullpush.concurrency import start_task
 from pullpush.protocol import roster_changes, routes
 from pullpush.protocol.membership import Membership
@@ -154,9 +153,9 @@ class RosterKeeper:
         # Absences count only once an honest worker has connected: the operator may not have started the workers yet.
         has_started = head.round > 0 or len(connected) > term.config.byzantine_count
         now = time.monotonic()
-        absent = self._presence.count_absences(
-            roster, roster.counted_indices - connected if has_started else set(), now
-        )
+        # A revoked index cannot connect, so its absence starts only with a pardon.
+        expected = roster.counted_indices - term.run.revoked if has_started else set()
+        absent = self._presence.count_absences(roster, expected - connected, now)
 
         def plan_change(membership: Membership) -> Membership:
             membership = roster_changes.add_revocations(membership, term.run.revocations)
@@ -165,11 +164,12 @@ class RosterKeeper:
             current = roster_changes.get_roster(membership)
             vacant = {index for index in absent - connected if current.hosts[index] == roster.hosts[index]}
             revoked = current.find_revoked_indices(membership.revoked_workers)
-            if find_pause_reason(current.list_convicted_workers(), term.config.byzantine_count):
+            audits = self._collector.audits
+            if audits and audits.needs_pardon(current):
                 return membership  # The convicted hosts are probably honest, so no spare is spent on them.
             waiting_hosts = self._presence.list_reporting_hosts(time.monotonic())
             membership = roster_changes.plan_takeovers(membership, vacant | revoked, waiting_hosts)
-            if audits := self._collector.audits:
+            if audits:
                 starting = self._presence.list_starting_indices(current, time.monotonic())
                 membership = audits.plan_replacements(membership, waiting_hosts, starting)
             contributors = (connected & set(head.contributors)) - term.run.revoked

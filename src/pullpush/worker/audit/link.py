@@ -11,6 +11,7 @@ from pullpush.concurrency import LoopThread
 from pullpush.errors import ConfigError
 from pullpush.protocol.audit import AuditOrder, ReplayEnvironment
 from pullpush.protocol.layout import Array
+from pullpush.protocol.roster_changes import get_roster
 from pullpush.worker.audit.state_sender import serve_state_requests
 from pullpush.worker.audit.state_store import StateStore
 from pullpush.worker.connection import Connection
@@ -54,20 +55,28 @@ class AuditLink:
 
     @record_wait("training")
     def check_environment(self, environment: ReplayEnvironment) -> None:
-        """Raises ConfigError unless an auditor has `environment`. Before round 1, waits for an auditor's self-test."""
+        """Raises ConfigError unless an auditor has `environment`.
+
+        Waits while an auditor that has yet to finish its first self-test may have it. After round 0, it does not wait
+        if no auditor can judge the environment.
+        """
         connection = self._connection
         for join_count in itertools.count(1):
             reply = self._thread.run(connection.join_run())
+            roster = get_roster(reply.membership)
             auditors = reply.membership.apply_to(connection.transport.config).document.auditors
             names = [auditor.name for auditor in auditors if auditor.site in (None, connection.site)]
-            if reply.auditor_environments or reply.commits[-1].round > 0 or not names:
+            differences = [describe_difference(environment, other) for other in reply.auditor_environments]
+            closest = min(differences, key=len, default=None)
+            if closest:
+                names = [name for name in names if name not in roster.audit_facts.get_environments()]
+            if not names or (not closest and (differences or reply.commits[-1].round > 0)):
                 break
             if join_count % _WARNING_JOIN_COUNT == 0:
                 _logger.warning("worker %d is waiting for the self-test of %s", connection.index, " or ".join(names))
             time.sleep(_JOIN_INTERVAL_SECONDS)
             self._thread.run(connection.wait_for_auditors())
-        differences = [describe_difference(environment, other) for other in reply.auditor_environments]
-        if closest := min(differences, key=len, default=None):
+        if closest:
             raise ConfigError(
                 f"no auditor can repeat the rounds of worker {connection.index} bit for bit: {'; '.join(closest)}. "
                 "Give the workers and their auditors the same machine type, packages and OMP_NUM_THREADS, and load no "

@@ -2,7 +2,8 @@
 
 import math
 import secrets
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,21 +12,27 @@ from msgspec.structs import replace
 from pullpush.algorithm.audit.inputs import Mask
 from pullpush.algorithm.audit.verdicts import Outcome
 from pullpush.config import AuditorSpec
-from pullpush.protocol.audit import AuditorPoll, ReplayClaim, ReplayEnvironment, StateRequest, compute_environment_hash
+from pullpush.protocol.audit import (
+    AuditorEnvironment,
+    AuditorPoll,
+    AuditReport,
+    ReplayClaim,
+    ReplayEnvironment,
+    StateRequest,
+    compute_environment_hash,
+)
 from pullpush.protocol.audit_task import AuditTask
 from pullpush.server.coordinator.audits.history import AuditHistory
+from pullpush.server.coordinator.audits.missing_states import Miss, MissingStates, Request
 from pullpush.server.coordinator.audits.weighing import get_claim
 
 ABSENCE_SECONDS = 10.0
 """An auditor that has not polled for this long is absent, and its audits are lost."""
-_START_SECONDS = 30.0
-"""How long a new leader waits for all auditors of a shard, before it names only some of their environments."""
 
 
 @dataclass
 class _Auditor:
     incarnation: str
-    environment: ReplayEnvironment
     environment_hash: str
     polled_at: float
     reached_at: float = -math.inf
@@ -47,6 +54,11 @@ class AssignedAudit:
     is_retry: bool
 
     @property
+    def request(self) -> Request:
+        """The audit as `MissingStates` sees it."""
+        return Request(self.rule_id, self.task.worker, self.auditor.name, self.assigned_at)
+
+    @property
     def state_request(self) -> StateRequest | None:
         """The request for the first round's state, or None after a reset. The replay derives the later states."""
         first, auditor = self.task.contributions[0], self.auditor
@@ -62,19 +74,19 @@ class AssignedAudit:
 
 
 class AuditorPool:
-    """Tracks the auditors and their audits.
+    """Tracks the auditors and their audits. A missing state counts only at a retry: see `MissingStates`."""
 
-    A missing state counts only at a retry, by an auditor that another worker has reached since the first miss. An
-    auditor that workers cannot reach would otherwise retire the whole fleet.
-    """
-
-    def __init__(self, now: float) -> None:
-        self._started_at = now
+    def __init__(self) -> None:
         self.specs: dict[str, AuditorSpec] = {}
+        self.environments: dict[str, ReplayEnvironment] = {}
+        """By listed auditor: the environment that it last reported, to this leader or an earlier one."""
         self.assigned: dict[int, AssignedAudit] = {}
         """By `task.audit_id`."""
-        self.deferred: dict[int, tuple[AssignedAudit, float]] = {}
-        """By worker: an audit that awaits its retry, and when its state was reported missing."""
+        self.deferred: dict[int, AssignedAudit] = {}
+        """By worker: an audit that awaits its retry."""
+        self.missing_states = MissingStates()
+        self._cut_auditors: dict[int, str] = {}
+        """By worker: the auditor at which its state timed out, although it then reached another."""
         self.uninformed_workers: set[int] = set()
         """Those that have neither been sent an order nor been sealed since a random pick. Such an absence cannot be a
         reaction to the pick, so the retry waits for the worker: see journal/bugs/wrong-620-long-restart.md."""
@@ -85,10 +97,23 @@ class AuditorPool:
         """The ledger's `refuted_auditors`."""
         self._sites = self._environment_hashes = np.array([], np.str_)
 
-    def set_fleet(self, specs: Iterable[AuditorSpec], worker_sites: Sequence[str], history: AuditHistory) -> None:
-        """Sets the committed auditors `specs`, and each worker's site and newest claimed environment."""
+    def set_fleet(
+        self,
+        specs: Iterable[AuditorSpec],
+        worker_sites: Sequence[str],
+        history: AuditHistory,
+        *,
+        excluded_workers: Set[int] = frozenset(),
+        byzantine_count: int = 0,
+    ) -> None:
+        """Sets the committed auditors `specs`, and each worker's site and newest claimed environment.
+
+        `excluded_workers` are revoked or drained.
+        """
+        self.missing_states.set_fleet(worker_sites, excluded_workers, byzantine_count)
         self.specs = {spec.name: spec for spec in specs}
         self._auditors = {name: auditor for name, auditor in self._auditors.items() if name in self.specs}
+        self.environments = {name: value for name, value in self.environments.items() if name in self.specs}
         self.refuted_incarnations = history.ledger.refuted_auditors
         self._sites = np.array(worker_sites)
         entries = map(history.ledger.contributions.get, range(len(worker_sites)))
@@ -99,9 +124,12 @@ class AuditorPool:
         auditor = self._auditors.get(name)
         if auditor is None or auditor.incarnation != poll.incarnation:
             environment_hash = compute_environment_hash(poll.environment)
-            auditor = self._auditors[name] = _Auditor(poll.incarnation, poll.environment, environment_hash, now)
+            auditor = self._auditors[name] = _Auditor(poll.incarnation, environment_hash, now)
+            self.environments[name] = poll.environment
         auditor.polled_at = now
         own_ids = {audit_id for audit_id, audit in self.assigned.items() if audit.auditor.name == name}
+        awaited_ids = own_ids.intersection(poll.awaited_audit_ids, poll.running_audit_ids)
+        self.missing_states.awaited[name] = [self.assigned[audit_id].request for audit_id in awaited_ids]
         if lost_ids := own_ids.difference(poll.running_audit_ids):
             self._failing_names.add(name)
         return [self.assigned.pop(audit_id) for audit_id in lost_ids]
@@ -115,7 +143,13 @@ class AuditorPool:
     def remove_void_audits(self, rule_ids: Collection[int]) -> None:
         """Removes the audits whose `rule_id` is not in `rule_ids`."""
         self.assigned = {key: audit for key, audit in self.assigned.items() if audit.rule_id in rule_ids}
-        self.deferred = {worker: entry for worker, entry in self.deferred.items() if entry[0].rule_id in rule_ids}
+        self.deferred = {worker: audit for worker, audit in self.deferred.items() if audit.rule_id in rule_ids}
+        self.missing_states.remove_void_audits(rule_ids)
+
+    def count_round(self, sealed_workers: Collection[int]) -> None:
+        """Records a committed round."""
+        audits = *self.assigned.values(), *self.deferred.values()
+        self.missing_states.count_round(audit.rule_id for audit in audits if audit.task.worker in sealed_workers)
 
     def add_audit(self, name: str, rule_id: int, task: AuditTask, now: float, *, is_retry: bool) -> AuditTask:
         """Gives `task` to the auditor `name`, and returns it with a new id."""
@@ -124,42 +158,58 @@ class AuditorPool:
         self.assigned[task.audit_id] = AssignedAudit(rule_id, task, self.specs[name], incarnation, now, is_retry)
         return task
 
-    def finish_audit(self, audit: AssignedAudit, outcome: Outcome, now: float) -> None:
-        """Removes a reported audit, and records whether its auditor received the worker's state."""
+    def finish_audit(self, audit: AssignedAudit, outcome: Outcome, report: AuditReport, now: float) -> Outcome | None:
+        """Removes a reported audit. Returns the outcome for the rule, or None if the audit awaits a retry."""
         del self.assigned[audit.task.audit_id]
-        name = audit.auditor.name
+        name, worker, states = audit.auditor.name, audit.task.worker, self.missing_states
         is_replayed = outcome in (Outcome.MATCH, Outcome.MISMATCH)
         self._failing_names = self._failing_names - {name} if is_replayed else self._failing_names | {name}
-        if auditor := self._auditors.get(name):
-            if outcome == Outcome.MISSING_STATE:
-                auditor.missed_at = now
-            elif is_replayed and audit.state_request:
-                auditor.reached_at = max(auditor.reached_at, audit.assigned_at)
-
-    def pop_retry(self, name: str, is_readable: Mask) -> AssignedAudit | None:
-        """Removes and returns a deferred audit that the auditor `name` can decide."""
-        for worker, (audit, missed_at) in self.deferred.items():
-            is_ready = is_readable[worker] and worker not in self.uninformed_workers
-            if is_ready and self._auditors[name].reached_at > missed_at:
-                del self.deferred[worker]
-                return audit
+        states.awaited[name] = [request for request in states.awaited.get(name, ()) if request != audit.request]
+        auditor, miss = self._auditors.get(name), states.misses.get(worker)
+        if auditor and is_replayed and audit.state_request:
+            auditor.reached_at = max(auditor.reached_at, audit.assigned_at)
+            states.add_arrival(audit.request, report.state_seconds)
+            if audit.is_retry and miss and miss.is_timeout and miss.request.auditor != name:
+                self._cut_auditors[worker] = miss.request.auditor
+        if outcome != Outcome.MISSING_STATE:
+            return outcome
+        if auditor:
+            auditor.missed_at = now
+        if audit.is_retry and not (report.is_timeout and states.is_link_at_fault(now)):
+            return outcome
+        if miss and not audit.is_retry:
+            return Outcome.LOST
+        self.deferred[worker], states.misses[worker] = audit, Miss(audit.request, now, report.is_timeout)
         return None
+
+    def pop_retry(self, name: str, is_readable: Mask, accused: Collection[int], now: float) -> AssignedAudit | None:
+        """Removes and returns a deferred audit that the auditor `name` can decide.
+
+        Another auditor than the first gets the retry if possible. For the `accused`, that could be their accuser.
+        """
+        has_other = self.find_working(now, excluded_name=name)
+        for worker, audit in self.deferred.items():
+            is_ready = is_readable[worker] and worker not in self.uninformed_workers
+            prefers_other = audit.auditor.name == name and has_other[worker] and worker not in accused
+            if is_ready and not prefers_other and self.missing_states.can_retry(worker, name):
+                return self.deferred.pop(worker)
+        return None
+
+    def list_cut_workers(self, name: str, now: float) -> list[int]:
+        """Returns the workers that have failed to reach the auditor `name`, and that another auditor can replay."""
+        workers = [worker for worker, auditor in self._cut_auditors.items() if auditor == name]
+        has_other = self.find_working(now, excluded_name=name)
+        return [worker for worker in workers if has_other[worker]]
 
     def get_identity(self, name: str) -> tuple[str, str]:
         """Returns the name and the incarnation of an auditor that has polled."""
         return name, self._auditors[name].incarnation
 
-    def is_reachable(self, name: str) -> bool:
-        """Returns False if the auditor reported a missing state, and has received no state for a later audit."""
-        return self._auditors[name].missed_at <= self._auditors[name].reached_at
-
-    def find_withholding(self) -> set[int]:
-        """Returns the workers whose state timed out at an auditor that has received the state of a later audit."""
-        workers = {audit.task.worker for audit in self.assigned.values() if audit.is_retry}
-        for worker, (audit, _) in self.deferred.items():
-            if (auditor := self._auditors.get(audit.auditor.name)) and auditor.reached_at > audit.assigned_at:
-                workers.add(worker)
-        return workers
+    def needs_witness(self, name: str) -> bool:
+        """Returns whether the auditor awaits a state, or has missed one and received none for a later audit."""
+        auditor = self._auditors[name]
+        awaited_times = (request.assigned_at for request in self.missing_states.awaited.get(name, ()))
+        return max((auditor.missed_at, *awaited_times)) > auditor.reached_at
 
     def list_refuted(self) -> list[str]:
         """Returns the names of the auditors that have not restarted since another auditor refuted them."""
@@ -180,11 +230,17 @@ class AuditorPool:
         return is_readable
 
     def find_audited(self, now: float) -> Mask:
-        """Returns by worker whether a live auditor, whose newest audit did not fail, can replay its rounds."""
-        is_audited = np.zeros(len(self._sites), np.bool_)
-        for name in set(self.list_live(now)) - self._failing_names:
-            is_audited |= self.find_readable(name)
+        """Returns by worker whether a working auditor can replay its rounds, and has not missed its last state."""
+        is_audited = self.find_working(now)
+        is_audited[list(self.missing_states.find_unanswered())] = False
         return is_audited
+
+    def find_working(self, now: float, excluded_name: str = "") -> Mask:
+        """Returns by worker whether a live auditor, whose newest audit did not fail, can replay its rounds."""
+        is_readable = np.zeros(len(self._sites), np.bool_)
+        for name in set(self.list_live(now)) - self._failing_names - {excluded_name}:
+            is_readable |= self.find_readable(name)
+        return is_readable
 
     def has_other_auditor(self, name: str, worker: int) -> bool:
         """Returns whether a listed auditor other than `name` may be able to replay `worker`, even if it is absent."""
@@ -193,25 +249,30 @@ class AuditorPool:
             (self.find_readable if other in self._auditors else self._find_shards)(other)[worker] for other in others
         )
 
-    def list_environments(self, site: str, now: float) -> list[ReplayEnvironment]:
+    def list_environments(self, site: str) -> list[ReplayEnvironment]:
         """Returns the environments of the auditors of `site`, or an empty list while they cannot judge a worker's.
 
-        They cannot judge until they have polled, nor if no worker whose shard they read has claimed one of their
+        They cannot judge until one has polled, nor if no worker whose shard they read has claimed one of their
         environments.
         """
-        names = [name for name, spec in self.specs.items() if spec.site in (None, site)]
-        auditors = {name: self._auditors[name] for name in names if name in self._auditors}
-        if not auditors or (len(auditors) < len(names) and now < self._started_at + _START_SECONDS):
+        if not (names := [name for name in self.environments if self.specs[name].site in (None, site)]):
             return []
-        environments = {auditor.environment_hash: auditor.environment for auditor in auditors.values()}
-        is_read = np.any([self._find_shards(name) for name in auditors], axis=0)
+        environments = {compute_environment_hash(self.environments[name]): self.environments[name] for name in names}
+        is_read = np.any([self._find_shards(name) for name in names], axis=0)
         claimed_hashes = set(self._environment_hashes[is_read].tolist()) - {""}
         return [] if claimed_hashes and claimed_hashes.isdisjoint(environments) else list(environments.values())
 
-    def find_unverifiable(self, claims: Mapping[int, ReplayClaim], now: float) -> set[int]:
+    def group_environments(self) -> tuple[AuditorEnvironment, ...]:
+        """Returns `environments` as the roster stores them."""
+        groups = defaultdict[str, list[str]](list)
+        for name, environment in sorted(self.environments.items()):
+            groups[compute_environment_hash(environment)].append(name)
+        return tuple(AuditorEnvironment(tuple(names), self.environments[names[0]]) for names in groups.values())
+
+    def find_unverifiable(self, claims: Mapping[int, ReplayClaim]) -> set[int]:
         """Returns the workers whose claimed environment is not in a non-empty `list_environments` of their site."""
         sites = self._sites.tolist()
-        hashes = {site: set(map(compute_environment_hash, self.list_environments(site, now))) for site in set(sites)}
+        hashes = {site: set(map(compute_environment_hash, self.list_environments(site))) for site in set(sites)}
         return {
             worker
             for worker, claim in claims.items()

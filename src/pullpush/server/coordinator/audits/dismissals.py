@@ -1,12 +1,15 @@
 """The rule's decisions that change the roster, as pure functions and a state machine that takes the time."""
 
-from collections.abc import Iterable, Set
+from collections.abc import Collection, Iterable, Set
+from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
-from pullpush.algorithm.audit.spares import ReplacementReason, list_replacements
+from pullpush.algorithm.audit import verdicts
+from pullpush.algorithm.audit.spares import Irregularity, ReplacementReason, list_replacements
 from pullpush.algorithm.audit.state import AuditState, Status
+from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import Config
 from pullpush.errors import RefusedError
 from pullpush.protocol import roster_changes
@@ -15,11 +18,31 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Dismissal, Roster
 from pullpush.server.coordinator.audits.weighing import POLICY
 
-_IRREGULARITIES = ReplacementReason.RESETS, ReplacementReason.ABSENT, ReplacementReason.FEW_STEPS
+_IRREGULARITIES = {
+    ReplacementReason.RESETS.value: Irregularity.RESETS,
+    ReplacementReason.ABSENT.value: Irregularity.ABSENT,
+    ReplacementReason.FEW_STEPS.value: Irregularity.FEW_STEPS,
+}
 MAX_START_FACTOR = 10
 """A starting script excuses an absence for at most this multiple of `takeover_seconds`, since a hostile launcher can
 report a start forever.
 """
+
+
+def find_pause_reason(roster: Roster, accused_workers: Iterable[int], algorithm: AlgorithmSettings) -> str | None:
+    """Returns why the run waits for a pardon or for the second replays of `accused_workers`, or None.
+
+    The convictions are those of the whole run, so f is that of all its indices, including the drained ones.
+    """
+    convicted, limit = roster.list_convicted_workers(), max(algorithm.get_byzantine_count(len(roster.hosts)), 1)
+    replaced = (entry for entry in roster.dismissals if entry.reason == ReplacementReason.MISMATCHED)
+    accused = sorted({*accused_workers, *(entry.worker for entry in replaced if not entry.is_pardoned)} - {*convicted})
+    if (reason := verdicts.find_pause_reason(convicted, limit)) or len(convicted) + len(accused) <= limit:
+        return reason
+    return (
+        f"replays of workers {accused} differ, and with the convicted ones they are more than max(f, 1) = {limit}, "
+        "so the script or an auditor probably does not replay exactly; correct that, or use `pullpush pardon`"
+    )
 
 
 def add_dismissals(membership: Membership, dismissals: Iterable[Dismissal]) -> Membership:
@@ -30,10 +53,16 @@ def add_dismissals(membership: Membership, dismissals: Iterable[Dismissal]) -> M
 
 
 def plan_replacements(membership: Membership, dismissals: Iterable[Dismissal], waiting_hosts: Set[str]) -> Membership:
-    """Returns `membership` with each of `dismissals` for whose index a spare is waiting. The others are skipped."""
+    """Returns `membership` with each of `dismissals` for whose index a spare is waiting. The others are skipped.
+
+    An index gets no second spare for the reason of the first, since its shard or its auditor is then the likely cause.
+    """
     for dismissal in dismissals:
         roster = roster_changes.get_roster(membership)
-        if roster.hosts[dismissal.worker] == dismissal.host:
+        earlier = (entry for entry in roster.dismissals if entry.worker == dismissal.worker and not entry.is_pardoned)
+        if roster.hosts[dismissal.worker] == dismissal.host and all(
+            entry.reason != dismissal.reason for entry in earlier
+        ):
             spare_hosts = waiting_hosts & {spare.host for spare in roster.spares}
             changed = roster_changes.plan_takeovers(membership, [dismissal.worker], spare_hosts)
             membership = membership if changed == membership else add_dismissals(changed, [dismissal])
@@ -74,53 +103,83 @@ def list_roster_events(previous: Roster, roster: Roster) -> list[AuditEvent]:
     return events
 
 
-class ReplacementQueue:
-    """The hosts that spares should replace. An irregularity must first last for `Roster.takeover_seconds`.
+@dataclass
+class _Timer:
+    """How long a listed host has given its reason for a replacement."""
 
-    The rule counts rounds, and with short rounds one restart of an honest worker would exceed its limits.
+    first_round: int | None = None
+    """The first irregular round that counts."""
+    seconds: float = 0.0
+    starting_seconds: float = 0.0
+
+
+class ReplacementQueue:
+    """Decides which hosts spares replace. A verdict counts at once, and any other reason after `takeover_seconds`.
+
+    The rule lists a host by averages over about 50 rounds, which outlast the cause. So only the time after an irregular
+    round counts, and a host is replaced only after such a round. A new leader starts the timers again.
     """
 
     def __init__(self) -> None:
-        self._listed_at: dict[Dismissal, float] = {}
-        self._starting_seconds: dict[Dismissal, float] = {}
-        self._postponed_at: float | None = None
+        self._timers: dict[Dismissal, _Timer] = {}
 
-    def update_entries(self, state: AuditState, roster: Roster, config: Config, now: float) -> None:
-        """Updates the queue from the rule's `list_replacements`. `state` must reflect `roster`."""
-        standings = state.standings
-        replacements = list_replacements(state, np.array(config.shard_sizes), POLICY) if len(standings.statuses) else []
-        ignored_reasons = {ReplacementReason.CONVICTED}  # These indices are already vacant, like a revoked host's.
-        if np.count_nonzero(standings.correction_failure_counts) > max(config.byzantine_count, 1):
-            ignored_reasons.add(
-                ReplacementReason.WRONG_CORRECTIONS
-            )  # Honest workers fail too, so the check is at fault.
-        entries = (
-            Dismissal(worker=worker, host=roster.hosts[worker], reason=reason.value)
-            for worker, reason in replacements
-            if reason not in ignored_reasons
-        )
-        self._listed_at = {entry: self._listed_at.get(entry, now) for entry in entries}
+    def list_due(
+        self,
+        state: AuditState,
+        roster: Roster,
+        config: Config,
+        seconds: float,
+        *,
+        starting: Set[int] = frozenset(),
+        undecidable: Collection[int] = (),
+    ) -> list[Dismissal]:
+        """Advances the timers by `seconds`, and returns the due entries in the order in which they get spares.
 
-    def postpone_absences(self, sealed: Set[int], starting: Set[int], takeover_seconds: float, now: float) -> None:
-        """Excludes the time since the previous call from the absences of the workers `sealed` and `starting`.
-
-        The rule lists an absent worker for up to 60 rounds after its return.
+        `state` must reflect `roster`. `starting` are the workers whose scripts are starting, and `undecidable` the
+        accused workers that have no auditor for their second replay.
         """
-        seconds = 0.0 if self._postponed_at is None else now - self._postponed_at
-        self._postponed_at = now
-        self._starting_seconds = {
-            entry: self._starting_seconds.get(entry, 0) + (seconds if entry.worker in starting else 0)
-            for entry in self._listed_at
-            if entry.reason == ReplacementReason.ABSENT
-        }
-        for entry, total in self._starting_seconds.items():
-            if entry.worker in sealed or (entry.worker in starting and total <= MAX_START_FACTOR * takeover_seconds):
-                self._listed_at[entry] = min(self._listed_at[entry] + seconds, now)
+        self._timers = {entry: self._timers.get(entry, _Timer()) for entry in _list_entries(state, roster, config)}
+        due, timeout = [], roster.takeover_seconds
+        for entry, timer in self._timers.items():
+            if entry.reason == ReplacementReason.MISMATCHED:
+                timer.seconds += seconds * (entry.worker in undecidable)
+                is_due = entry.worker in undecidable and timer.seconds >= timeout
+            elif entry.reason in _IRREGULARITIES:
+                is_irregular = bool(state.histories.irregularities[entry.worker] & _IRREGULARITIES[entry.reason])
+                if entry.reason == ReplacementReason.ABSENT and entry.worker in starting:
+                    timer.starting_seconds += seconds
+                    is_irregular &= timer.starting_seconds > MAX_START_FACTOR * timeout
+                is_due = _advance_timer(timer, state.round_number, seconds, timeout, is_irregular=is_irregular)
+            else:
+                is_due = True
+            due += [entry] * is_due
+        return due
 
-    def list_due(self, takeover_seconds: float, now: float) -> list[Dismissal]:
-        """Returns the entries in the order in which they get spares."""
-        return [
-            entry
-            for entry, listed_at in self._listed_at.items()
-            if entry.reason not in _IRREGULARITIES or now >= listed_at + takeover_seconds
-        ]
+
+def _advance_timer(timer: _Timer, round_number: int, seconds: float, timeout: float, *, is_irregular: bool) -> bool:
+    """Returns whether the host is due. One round can outlast `timeout`, so a single irregular round never suffices."""
+    if not is_irregular:
+        if timer.seconds >= timeout:  # The host has recovered before a spare came.
+            timer.first_round, timer.seconds = None, 0.0
+        return False
+    timer.first_round = timer.first_round or round_number
+    timer.seconds += seconds
+    return timer.seconds >= timeout and round_number > timer.first_round
+
+
+def _list_entries(state: AuditState, roster: Roster, config: Config) -> list[Dismissal]:
+    """Returns the hosts that the rule lists, except those whose index is vacant or has never contributed."""
+    standings = state.standings
+    if not len(standings.statuses):
+        return []
+    ignored_reasons = {ReplacementReason.CONVICTED}
+    if np.count_nonzero(standings.correction_failure_counts) > max(config.byzantine_count, 1):
+        ignored_reasons.add(ReplacementReason.WRONG_CORRECTIONS)  # Honest workers fail too, so the check is at fault.
+    vacant = roster.find_revoked_indices().union(roster.drained_indices)
+    return [
+        Dismissal(worker=worker, host=roster.hosts[worker], reason=reason.value)
+        for worker, reason in list_replacements(state, np.array(config.shard_sizes), POLICY)
+        if reason not in ignored_reasons
+        and worker not in vacant
+        and not (reason == ReplacementReason.ABSENT and worker in roster.pending_indices)
+    ]

@@ -2,22 +2,22 @@
 
 import dataclasses
 import logging
+from collections.abc import Iterable, Set
 
 import numpy as np
-from msgspec.structs import replace
 
 from pullpush.algorithm.audit.corrections import measure_correction_error
 from pullpush.algorithm.audit.inputs import Mask
 from pullpush.algorithm.audit.picks import assign_audit, list_retained_rounds
-from pullpush.algorithm.audit.state import Status, copy_table
-from pullpush.algorithm.audit.verdicts import Outcome, ReplayResult, Verdict, apply_result
+from pullpush.algorithm.audit.state import Status, copy_table, remove_audit
+from pullpush.algorithm.audit.verdicts import Finding, Outcome, ReplayResult, Verdict, apply_result, judge_result
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 from pullpush.errors import RefusedError
-from pullpush.protocol.audit import AuditEvent, AuditorPoll, AuditReport
+from pullpush.protocol.audit import AuditEvent, AuditFinding, AuditorPoll, AuditReport
 from pullpush.protocol.audit_task import AuditTask
 from pullpush.protocol.roster import Roster
 from pullpush.server.coordinator.audits.auditors import AssignedAudit, AuditorPool
-from pullpush.server.coordinator.audits.history import Accusation, AuditHistory
+from pullpush.server.coordinator.audits.history import AuditHistory
 from pullpush.server.coordinator.audits.weighing import POLICY
 
 _MAX_DETAIL_LENGTH = 300
@@ -33,20 +33,32 @@ class AuditDispatcher:
     A conviction needs two replays with the same digest. Another auditor runs the second replay if one is listed. That
     auditor must first be a witness: it must have matched another worker's round that is no older than the mismatched
     round. See journal/faulty-auditors.md.
+
+    `findings` are those that earlier leaders made after `history` was stored.
     """
 
-    def __init__(self, history: AuditHistory, secret: bytes, now: float) -> None:
+    def __init__(self, history: AuditHistory, secret: bytes, findings: Iterable[AuditFinding] = ()) -> None:
         state = history.state
         for rule_id in history.state.running_audits:  # These audits were assigned by the previous leader.
             state, _ = apply_result(state, rule_id, _LOST, POLICY)
         self.history = AuditHistory(state, history.ledger)
-        self.pool = AuditorPool(now)
+        self.findings: list[AuditFinding] = []
+        """The findings that the stored history lacks."""
+        events = [self._add_finding(finding) for finding in findings]
+        self._inherited_events = [event for event in events if event.verdict != "convicted"]
+        """Without the convictions, which were committed together with their findings."""
+        self.pool = AuditorPool()
         self._secret = secret
         self._results: list[tuple[AssignedAudit, ReplayResult, AuditReport | None]] = []
         self._witnesses: dict[int, set[tuple[str, str]]] = {}
         """By accused worker: the names and incarnations of the auditors that have become witnesses since the
         accusation.
         """
+
+    def adopt_history(self, history: AuditHistory, sealed_workers: Set[int]) -> None:
+        """Continues from the `history` of a round that has committed."""
+        self.history, self.findings = history, []
+        self.pool.count_round(sealed_workers)
 
     def add_poll(self, name: str, poll: AuditorPoll, now: float) -> None:
         """Records the heartbeat of the auditor `name`, which must be listed."""
@@ -55,6 +67,18 @@ class AuditDispatcher:
     def list_accused(self) -> list[int]:
         """Returns the workers that await a second replay."""
         workers: list[int] = np.flatnonzero(self.history.state.standings.statuses == Status.MISMATCHED).tolist()
+        return workers
+
+    def list_undecidable(self, now: float) -> list[int]:
+        """Returns the accused workers whose second replay no working auditor may run."""
+        workers = []
+        for worker in self.list_accused():
+            accusation = self.history.ledger.accusations.get(worker)
+            accuser = (
+                accusation.auditor if accusation and self.pool.has_other_auditor(accusation.auditor, worker) else ""
+            )
+            if not self.pool.find_working(now, excluded_name=accuser)[worker]:
+                workers.append(worker)
         return workers
 
     def add_report(self, name: str, report: AuditReport, now: float, *, is_paused: bool) -> bool:
@@ -68,19 +92,15 @@ class AuditDispatcher:
         result = self._parse_report(audit.task, report)
         if is_paused and result.outcome == Outcome.MISMATCH and audit.task.worker not in self.list_accused():
             result = _LOST
-        self.pool.finish_audit(audit, result.outcome, now)
-        if result.outcome == Outcome.MISSING_STATE and not audit.is_retry:
-            if self.pool.deferred.setdefault(audit.task.worker, (audit, now))[0] is audit:
-                return True
-            result = _LOST
-        self._results.append((audit, result, report))
+        if outcome := self.pool.finish_audit(audit, result.outcome, report, now):
+            self._results.append((audit, _LOST if outcome == Outcome.LOST else result, report))
         return True
 
     def apply_results(self, now: float) -> list[AuditEvent]:
         """Applies the queued results, and those of absent auditors' audits. Returns the decisions."""
         results = [*self._results, *((audit, _LOST, None) for audit in self.pool.remove_orphans(now))]
-        self._results = []
-        events = [event for arguments in results if (event := self._apply_result(*arguments))]
+        events, self._results, self._inherited_events = self._inherited_events, [], []
+        events += [event for arguments in results if (event := self._apply_result(*arguments))]
         self.pool.refuted_incarnations = self.history.ledger.refuted_auditors
         self.pool.remove_void_audits(self.history.state.running_audits)
         return events
@@ -94,17 +114,19 @@ class AuditDispatcher:
         is_readable = pool.find_readable(name) & is_admitted
         needs_witness = self._exclude_accused(name, is_readable, is_paused=is_paused)
         pool.uninformed_workers -= state.pins.keys()  # A worker can predict a pin, which would expire in its absence.
-        if retry := pool.pop_retry(name, is_readable):
+        accused = self.list_accused()
+        if retry := pool.pop_retry(name, is_readable, accused, now):
             return pool.add_audit(name, retry.rule_id, retry.task, now, is_retry=True)
 
+        is_readable[[worker for worker in pool.list_cut_workers(name, now) if worker not in accused]] = False
         if state.revealable_evidence and not needs_witness:  # Otherwise a paused run would repeat verified rounds.
             is_verified = standings.verified_rounds >= state.revealable_evidence.round_number
             is_verified[list(state.pins)] = False
             is_readable &= ~is_verified
         # Workers without weight have priority, so workers that withhold their states could monopolize an auditor.
         is_control = is_readable & (standings.statuses == Status.ACTIVE)
-        is_control[list(pool.deferred)] = False
-        for mask in (is_readable,) if pool.is_reachable(name) else (is_control, is_readable):
+        is_control[[*pool.deferred, *(request.worker for request in pool.missing_states.awaited[name])]] = False
+        for mask in (is_control, is_readable) if pool.needs_witness(name) else (is_readable,):
             state, rule_id = assign_audit(state, mask, POLICY, self._secret)
             if rule_id is not None:
                 worker, rounds = state.running_audits[rule_id].worker, state.running_audits[rule_id].rounds
@@ -142,46 +164,50 @@ class AuditDispatcher:
     def _apply_result(
         self, audit: AssignedAudit, result: ReplayResult, report: AuditReport | None
     ) -> AuditEvent | None:
-        task, name, ledger = audit.task, audit.auditor.name, self.history.ledger
-        if (running := self.history.state.running_audits.get(audit.rule_id)) is None:
+        task, name, state = audit.task, audit.auditor.name, self.history.state
+        if (running := state.running_audits.get(audit.rule_id)) is None:
             return None
+        accusations = self.history.ledger.accusations
         detail, digest = (report.detail[:_MAX_DETAIL_LENGTH], report.digest) if report else ("", "")
         rounds = running.rounds if result.mismatched_round is None else (result.mismatched_round,)
-        accusation = ledger.accusations.get(task.worker) if running.has_mismatched else None
-        if accusation and result.outcome == Outcome.MISMATCH and digest != accusation.digest:
-            result = dataclasses.replace(result, is_consistent=False)
-            detail = f"the replays of {accusation.auditor} and {name} also differ from each other; {detail}"
-        state, verdict = apply_result(self.history.state, audit.rule_id, result, POLICY)
-        if result.correction_sketches is not None and verdict in (Verdict.PASSED, Verdict.RESET):
-            error = measure_correction_error(running, result.correction_sketches)
-            _logger.info("worker %d, round %d: correction error %.3f of the tolerance", task.worker, rounds[-1], error)
-        if verdict == Verdict.REPEAT:
-            accusation = Accusation(
-                auditor=name,
-                incarnation=audit.incarnation,
-                round=rounds[0],
-                digest=digest,
-                is_first_round=rounds[0] == running.rounds[0],
-            )
-            ledger = replace(ledger, accusations=ledger.accusations | {task.worker: accusation})
-            self._witnesses.pop(task.worker, None)
-        elif result.outcome == Outcome.MATCH:
+        if running.has_mismatched and task.worker in accusations:
+            result = dataclasses.replace(result, is_consistent=digest == accusations[task.worker].digest)
+        if result.correction_sketches is not None:
             for worker in self.list_accused():
-                if worker not in ledger.accusations or ledger.accusations[worker].round <= rounds[-1]:
+                if worker not in accusations or accusations[worker].round <= rounds[-1]:
                     self._witnesses.setdefault(worker, set()).add((name, audit.incarnation))
-            if accusation and accusation.auditor != name and accusation.is_first_round:
-                refuted = ledger.refuted_auditors | {accusation.auditor: accusation.incarnation}
-                ledger = replace(ledger, refuted_auditors=refuted)
-                detail = (
-                    f"the second replay matches, so {accusation.auditor} is faulty and gets no audits until it restarts"
+            if not running.has_mismatched:
+                error = measure_correction_error(running, result.correction_sketches)
+                _logger.info(
+                    "worker %d, round %d: correction error %.3f of the tolerance", task.worker, rounds[-1], error
                 )
-            if accusation and verdict == Verdict.NONE:
-                verdict = Verdict.SUSPENDED
-        self.history = AuditHistory(state, ledger)
-        event = AuditEvent(
-            worker=task.worker, host=task.host, verdict="passed", rounds=rounds, auditor=name, detail=detail
+        if (kind := judge_result(state, running, result)) is None:
+            state, verdict = apply_result(state, audit.rule_id, result, POLICY)
+            self.history = AuditHistory(state, self.history.ledger)
+            event = AuditEvent(
+                worker=task.worker, host=task.host, verdict="passed", rounds=rounds, auditor=name, detail=detail
+            )
+            return event if verdict == Verdict.PASSED else None
+        if kind == Finding.MISMATCH:
+            self._witnesses.pop(task.worker, None)
+        self.history = AuditHistory(remove_audit(state, audit.rule_id), self.history.ledger)
+        finding = AuditFinding(
+            kind=kind.value,
+            worker=task.worker,
+            host=task.host,
+            rounds=rounds,
+            auditor=name,
+            incarnation=audit.incarnation,
+            detail=detail,
+            digest=digest,
+            is_first_round=rounds[0] == running.rounds[0],
         )
-        return None if verdict == Verdict.NONE else replace(event, verdict=verdict.value)
+        return self._add_finding(finding)
+
+    def _add_finding(self, finding: AuditFinding) -> AuditEvent:
+        self.history, event = self.history.add_finding(finding)
+        self.findings.append(finding)
+        return event
 
     def _parse_report(self, task: AuditTask, report: AuditReport) -> ReplayResult:
         outcome = Outcome(report.outcome)

@@ -14,8 +14,10 @@ from pullpush.algorithm.audit.gaps import open_gap
 from pullpush.algorithm.audit.picks import list_retained_rounds
 from pullpush.algorithm.audit.spares import replace_worker
 from pullpush.algorithm.audit.state import AuditState, create_state, decode_state, encode_state
+from pullpush.algorithm.audit.verdicts import Finding, Verdict, apply_finding
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.rules.audited import AuditedRule
+from pullpush.protocol.audit import AuditEvent, AuditFinding
 from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.roster import Roster
 
@@ -121,6 +123,35 @@ class AuditHistory(Struct, frozen=True):
             retained = (entry for entry in older if entry.header.round in retained_rounds.get(worker, ()))
             contributions[worker] = (*retained, *entries[-_RECENT_CONTRIBUTION_COUNT:])
         return AuditHistory(self.state, replace(self.ledger, contributions=contributions))
+
+    def add_finding(self, finding: AuditFinding) -> tuple["AuditHistory", AuditEvent]:
+        """Returns the history after `finding`, and the event for the next record."""
+        worker, ledger, detail = finding.worker, self.ledger, finding.detail
+        state, verdict = apply_finding(self.state, worker, Finding(finding.kind), finding.rounds[-1])
+        if finding.kind == Finding.MISMATCH:
+            accusation = Accusation(
+                auditor=finding.auditor,
+                incarnation=finding.incarnation,
+                round=finding.rounds[-1],
+                digest=finding.digest,
+                is_first_round=finding.is_first_round,
+            )
+            ledger = replace(ledger, accusations=ledger.accusations | {worker: accusation})
+        elif finding.kind == Finding.INCONSISTENT:
+            accuser = ledger.accusations[worker].auditor
+            detail = f"the replays of {accuser} and {finding.auditor} also differ from each other; {detail}"
+        elif finding.kind == Finding.REFUTED:
+            verdict, refuted = Verdict.SUSPENDED, ledger.accusations.get(worker)
+            if refuted and refuted.auditor != finding.auditor and refuted.is_first_round:
+                auditors = ledger.refuted_auditors | {refuted.auditor: refuted.incarnation}
+                ledger = replace(ledger, refuted_auditors=auditors)
+                detail = (
+                    f"the second replay matches, so {refuted.auditor} is faulty and gets no audits until it restarts"
+                )
+        event = AuditEvent(
+            worker=worker, host=finding.host, verdict="passed", rounds=finding.rounds, auditor=finding.auditor
+        )
+        return AuditHistory(state, ledger), replace(event, verdict=verdict.value, detail=detail)
 
     def follow_roster(self, roster: Roster) -> "AuditHistory":
         """Returns the history without the data of each index that has a new handover or pardon in `roster`."""

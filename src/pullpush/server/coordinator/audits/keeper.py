@@ -11,8 +11,9 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import Mask
 from pullpush.algorithm.audit.picks import list_retained_rounds
+from pullpush.algorithm.audit.spares import ReplacementReason
 from pullpush.algorithm.audit.state import Status, copy_table
-from pullpush.algorithm.audit.verdicts import find_pause_reason, list_unaudited_workers
+from pullpush.algorithm.audit.verdicts import list_unaudited_workers
 from pullpush.concurrency import Signal
 from pullpush.protocol.audit import AuditEvent, AuditOrder, AuditorPoll, AuditReport, AuditStatus, ReplayEnvironment
 from pullpush.protocol.audit_task import AuditTask
@@ -51,7 +52,10 @@ class AuditKeeper:
         tensor_count = int(run.slicing.layout.block_tensors[-1]) + 1
         history = load_history(run.rule_state.content, run.generation, run.head.round, tensor_count)
         self._stored_rounds = list_retained_rounds(history.state)
-        self._dispatcher = AuditDispatcher(history, self._secret, time.monotonic())
+        facts = self._roster.audit_facts
+        has_findings = facts.head_attempt == run.head.commit.attempt and history.state.round_number == run.head.round
+        self._dispatcher = AuditDispatcher(history, self._secret, facts.findings if has_findings else ())
+        self._dispatcher.pool.environments = facts.get_environments()
         self.aggregates = AggregateSketches(run.slicing)
         self._is_sealed = False
         self._events: list[AuditEvent] = []
@@ -59,6 +63,7 @@ class AuditKeeper:
         self._convictions: list[Dismissal] = []
         """The convictions that are not yet in the committed membership."""
         self._replacements = dismissals.ReplacementQueue()
+        self._replacements_checked_at = time.monotonic()
         self._orders: dict[int, AuditOrder] = {}
         self._changed = Signal()
         self._follow_membership(is_announced=False)
@@ -69,30 +74,43 @@ class AuditKeeper:
         return get_roster(self._term.membership)
 
     async def run(self) -> None:
-        """Releases the audits of absent auditors, and commits each conviction. Never returns."""
+        """Releases the audits of absent auditors, and commits what a successor must know. Never returns."""
+
+        def has_news() -> bool:
+            return self._add_facts(self._term.membership) != self._term.membership
+
         while True:
             self._apply_results()
-            if self._convictions:
-                await self._term.change_membership(lambda old: dismissals.add_dismissals(old, self._convictions))
-            await self._changed.wait_until(lambda: self._convictions, _CHECK_SECONDS)
+            if has_news():
+                await self._term.change_membership(self._add_facts)
+            await self._changed.wait_until(has_news, _CHECK_SECONDS)
+
+    def _add_facts(self, membership: Membership) -> Membership:
+        """Returns `membership` with the convictions, the other findings since the head, and the environments."""
+        head, roster = self._term.run.head.commit, get_roster(membership)
+        facts = roster.audit_facts
+        if not head.is_final:
+            facts = replace(facts, environments=self._dispatcher.pool.group_environments())
+        if self._dispatcher.findings:
+            facts = replace(facts, findings=tuple(self._dispatcher.findings), head_attempt=head.attempt)
+        membership = replace(membership, roster=replace(roster, audit_facts=facts))
+        return dismissals.add_dismissals(membership, self._convictions)
 
     # The rounds
 
     def find_pause_reason(self) -> str | None:
         """Returns why the run waits for a pardon or for second replays, or None."""
-        convicted, limit = self._roster.list_convicted_workers(), max(self._term.config.byzantine_count, 1)
-        accused = sorted(set(self._dispatcher.list_accused()) - self._term.run.revoked - set(convicted))
-        if (reason := find_pause_reason(convicted, limit)) or len(convicted) + len(accused) <= limit:
-            return reason
-        return (
-            f"replays of workers {accused} differ, and with the convicted ones they are more than max(f, 1) = {limit}, "
-            "so the script or an auditor probably does not replay exactly; correct that, or use `pullpush pardon`"
-        )
+        accused = set(self._dispatcher.list_accused()) - self._term.run.revoked
+        return dismissals.find_pause_reason(self._roster, accused, self._term.config.algorithm)
+
+    def needs_pardon(self, roster: Roster) -> bool:
+        """Returns whether `roster` has so many convictions that only a pardon lets the run go on."""
+        return dismissals.find_pause_reason(roster, (), self._term.config.algorithm) is not None
 
     def find_exclusions(self, contributions: Mapping[int, Contribution]) -> dict[int, str]:
         """Returns the workers whose contributions must not be sealed, each with the reason for the record."""
         claims = {worker: get_claim(contribution) for worker, contribution in contributions.items()}
-        unverifiable = self._dispatcher.pool.find_unverifiable(claims, time.monotonic())
+        unverifiable = self._dispatcher.pool.find_unverifiable(claims)
         round_number, limit = self._term.run.head.round + 1, self._term.config.byzantine_count
         return find_exclusions(self._dispatcher.history, round_number, claims, unverifiable, limit)
 
@@ -147,11 +165,13 @@ class AuditKeeper:
 
     def commit_attempt(self, history: AuditHistory) -> None:
         """Adopts the `history` of the attempt that is now the head. The caller must announce the next round."""
-        self._dispatcher.history = history
+        self._dispatcher.adopt_history(history, {member.worker for member in self._term.run.head.sealed})
         self._stored_rounds = list_retained_rounds(history.state)
         self._events = []
         self._is_sealed = False
         self._follow_membership(is_announced=False)
+        # Rounds can be shorter than the interval of `plan_replacements`.
+        self._replacements.list_due(self._dispatcher.history.state, self._roster, self._term.config, 0.0)
 
     def reveal_order(self, worker: int) -> AuditOrder:
         """Returns the order for a worker's announcement, and notes that the worker may now know of its audits."""
@@ -161,7 +181,7 @@ class AuditKeeper:
     def list_environments(self, worker: int) -> tuple[ReplayEnvironment, ...]:
         """Returns the environments that `worker` may have, or an empty tuple if its environment is not checked."""
         site = self._term.config.worker_sites[worker]
-        return tuple(self._dispatcher.pool.list_environments(site, time.monotonic()))
+        return tuple(self._dispatcher.pool.list_environments(site))
 
     # The roster
 
@@ -170,10 +190,20 @@ class AuditKeeper:
 
         `starting` has the workers whose scripts are starting.
         """
-        takeover_seconds, now = self._roster.takeover_seconds, time.monotonic()
-        sealed = {member.worker for member in self._term.run.head.sealed}
-        self._replacements.postpone_absences(sealed, starting, takeover_seconds, now)
-        due = self._replacements.list_due(takeover_seconds, now)
+        now, dispatcher, roster = time.monotonic(), self._dispatcher, self._roster
+        # Time in which this process was frozen, or spares were withheld, does not count.
+        seconds, self._replacements_checked_at = min(now - self._replacements_checked_at, _CHECK_SECONDS), now
+        history = dispatcher.history.follow_roster(roster)  # A sealed attempt's history can precede the roster.
+        due = self._replacements.list_due(
+            history.state,
+            roster,
+            self._term.config,
+            seconds,
+            starting=starting,
+            undecidable=dispatcher.list_undecidable(now),
+        )
+        if self.find_pause_reason():  # The accused hosts are probably honest.
+            due = [entry for entry in due if entry.reason != ReplacementReason.MISMATCHED]
         return dismissals.plan_replacements(membership, due, waiting_hosts)
 
     async def pardon_workers(self, workers: Set[int]) -> None:
@@ -188,6 +218,8 @@ class AuditKeeper:
         """Records the heartbeat of the auditor `name`, and returns an audit if the auditor has an idle slot."""
         self._roster.check_auditor(name)
         self._dispatcher.add_poll(name, poll, time.monotonic())
+        if self._roster.audit_facts.get_environments().get(name) != poll.environment:
+            self._changed.notify()
         self._apply_results()
         deadline = time.monotonic() + POLL_HOLD_SECONDS
         while poll.has_idle_slot and time.monotonic() < deadline:
@@ -222,6 +254,7 @@ class AuditKeeper:
             running_audit_count=len(pool.assigned),
             verdict_counts=dict(verdict_counts),
             convicted_workers=self._roster.list_convicted_workers(),
+            accused_workers=self._dispatcher.list_accused(),
             suspended_workers=np.flatnonzero(is_suspended).tolist(),
             unaudited_workers=list_unaudited_workers(history.state),
             auditable_rounds=sorted(
@@ -239,7 +272,8 @@ class AuditKeeper:
     def _select_weightless(self, contributions: Mapping[int, Contribution]) -> set[int]:
         claims = {worker: get_claim(contribution) for worker, contribution in contributions.items()}
         round_number = self._term.run.head.round + 1
-        state, withholding = self._dispatcher.history.state, self._dispatcher.pool.find_withholding()
+        state = self._dispatcher.history.state
+        withholding = self._dispatcher.pool.missing_states.find_withholding(time.monotonic())
         return select_weightless(state, round_number, claims, withholding, self._term.config.quorum)
 
     def _assign_task(self, name: str) -> AuditTask | None:
@@ -248,7 +282,7 @@ class AuditKeeper:
         if (
             not is_open
             or self._convictions
-            or find_pause_reason(self._roster.list_convicted_workers(), self._term.config.byzantine_count)
+            or self.needs_pardon(self._roster)
             or name not in self._dispatcher.pool.list_live(now)
         ):
             return None
@@ -260,7 +294,13 @@ class AuditKeeper:
         self._convictions = [conviction for conviction in self._convictions if conviction not in roster.dismissals]
         if not self._is_sealed:
             dispatcher.history = dispatcher.history.follow_roster(roster)
-        dispatcher.pool.set_fleet(roster.auditors, config.worker_sites, dispatcher.history)
+        dispatcher.pool.set_fleet(
+            roster.auditors,
+            config.worker_sites,
+            dispatcher.history,
+            excluded_workers=roster.find_revoked_indices().union(roster.drained_indices),
+            byzantine_count=config.byzantine_count,
+        )
         self._apply_results(is_announced=is_announced, has_changed=True)
 
     def _apply_results(self, *, is_announced: bool = True, has_changed: bool = False) -> None:
@@ -284,8 +324,6 @@ class AuditKeeper:
             else:
                 self._events.append(event)
         if has_changed or self._dispatcher.history is not previous:
-            state = self._dispatcher.history.state
-            self._replacements.update_entries(state, self._roster, self._term.config, time.monotonic())
             self._update_orders(is_announced=is_announced)
             self._changed.notify()
 

@@ -1,0 +1,129 @@
+"""Decides whether a state that has not arrived is its worker's fault: a pure state machine that takes the time.
+
+A worker is at fault only if a witness shows that the auditor, and the link from the worker's site, worked meanwhile.
+See journal/standing.md.
+"""
+
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Iterable, Sequence, Set
+from dataclasses import dataclass
+from typing import NamedTuple
+
+OVERDUE_ROUND_COUNT = 3
+"""A worker that is sealed in this many rounds while an auditor waits for its state is evidently up."""
+_WITNESS_SPEED_FACTOR = 3
+"""A witness's state must have arrived this many times sooner than the missing one has been awaited. Transfers over one
+link differ in speed, so no exact test exists.
+"""
+_MAX_ARRIVAL_COUNT = 256
+
+
+class Request(NamedTuple):
+    """One auditor's request for one state."""
+
+    rule_id: int
+    worker: int
+    auditor: str
+    assigned_at: float
+
+
+class _Arrival(NamedTuple):
+    worker: int
+    assigned_at: float
+    seconds: float
+
+
+@dataclass(frozen=True)
+class Miss:
+    """A request that ended without a usable state."""
+
+    request: Request
+    missed_at: float
+    is_timeout: bool
+    """False if the worker has answered, which rules out the link."""
+
+
+class MissingStates:
+    """Tracks the states that have arrived, and those that are awaited or await a retry."""
+
+    def __init__(self) -> None:
+        self.misses: dict[int, Miss] = {}
+        """By worker: the miss whose retry has not ended."""
+        self.awaited: dict[str, list[Request]] = {}
+        """By auditor: the requests that it reports as unanswered for longer than a transfer should take."""
+        self._arrivals = defaultdict[str, deque[_Arrival]](lambda: deque(maxlen=_MAX_ARRIVAL_COUNT))
+        self._sealed_counts = Counter[int]()
+        """By rule id: the rounds that have sealed the audit's worker since the audit was first assigned."""
+        self._sites: Sequence[str] = ()
+        self._large_sites: Set[str] = set()
+        self._limit = 1
+
+    def set_fleet(self, worker_sites: Sequence[str], excluded_workers: Set[int], byzantine_count: int) -> None:
+        """Sets each worker's site. `excluded_workers` are revoked or drained, and so cannot be witnesses."""
+        self._sites, self._limit = worker_sites, max(byzantine_count, 1)
+        sizes = Counter(site for worker, site in enumerate(worker_sites) if worker not in excluded_workers)
+        self._large_sites = {site for site, size in sizes.items() if size > self._limit}
+
+    def add_arrival(self, request: Request, seconds: float) -> None:
+        """Records that the state of `request` arrived after `seconds`, and was usable."""
+        self._arrivals[request.auditor].append(_Arrival(request.worker, request.assigned_at, seconds))
+
+    def count_round(self, rule_ids: Iterable[int]) -> None:
+        """Records a committed round that sealed the workers of the audits `rule_ids`."""
+        self._sealed_counts.update(rule_ids)
+
+    def remove_void_audits(self, rule_ids: Collection[int]) -> None:
+        """Forgets the audits that are not among `rule_ids`."""
+        self.misses = {worker: miss for worker, miss in self.misses.items() if miss.request.rule_id in rule_ids}
+        self.awaited = {name: [r for r in rows if r.rule_id in rule_ids] for name, rows in self.awaited.items()}
+        self._sealed_counts = Counter({key: count for key, count in self._sealed_counts.items() if key in rule_ids})
+
+    def can_retry(self, worker: int, auditor: str) -> bool:
+        """Returns whether `auditor` has had a witness since the miss of `worker`, so that a second miss would count."""
+        miss = self.misses[worker]
+        return self._has_witness(miss, auditor, miss.missed_at)
+
+    def find_withholding(self, now: float) -> set[int]:
+        """Returns the workers that lose their weight until their state arrives."""
+        answered = {
+            worker
+            for worker, miss in self.misses.items()
+            if not miss.is_timeout and self._has_witness(miss, miss.request.auditor, miss.request.assigned_at)
+        }
+        silent = self._find_silent(now)
+        return answered if len(silent) > self._limit else answered | silent
+
+    def is_link_at_fault(self, now: float) -> bool:
+        """Returns whether more than f contributing workers leave requests unanswered, so that one of them is honest."""
+        return len(self._find_silent(now)) > self._limit
+
+    def find_unanswered(self) -> set[int]:
+        """Returns the workers that contribute while a miss awaits its retry, whoever is at fault."""
+        return {worker for worker, miss in self.misses.items() if self._sealed_counts[miss.request.rule_id]}
+
+    def _find_silent(self, now: float) -> set[int]:
+        """Returns the contributing workers that have not answered an auditor that has had a witness meanwhile."""
+        requests = (request for rows in self.awaited.values() for request in rows)
+        overdue = (request for request in requests if self._sealed_counts[request.rule_id] >= OVERDUE_ROUND_COUNT)
+        timeouts = (self.misses[worker] for worker in self.find_unanswered() if self.misses[worker].is_timeout)
+        return {
+            miss.request.worker
+            for miss in (*timeouts, *(Miss(request, now, is_timeout=True) for request in overdue))
+            if self._has_witness(miss, miss.request.auditor, miss.request.assigned_at)
+        }
+
+    def _has_witness(self, miss: Miss, auditor: str, since: float) -> bool:
+        """Returns whether `auditor` has received a comparable state for an audit that was assigned after `since`.
+
+        All workers of a site of at most f can be Byzantine, so a worker of any site is a witness for them.
+        """
+        site = self._sites[miss.request.worker]
+        needs_same_site = miss.is_timeout and site in self._large_sites
+        waited_seconds = miss.missed_at - miss.request.assigned_at if miss.is_timeout else math.inf
+        return any(
+            arrival.assigned_at > since
+            and _WITNESS_SPEED_FACTOR * arrival.seconds <= waited_seconds
+            and (not needs_same_site or self._sites[arrival.worker] == site)
+            for arrival in self._arrivals[auditor]
+        )

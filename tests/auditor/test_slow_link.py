@@ -1,0 +1,37 @@
+"""WRONG-1035: uploads that share a slow link keep their slots, and do not use up each other's timeouts."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from pullpush.auditor import state_inbox
+from pullpush.auditor.replayer import Audit
+from pullpush.auditor.state_inbox import StateInbox
+
+
+def test_uploads_in_progress_share_the_time_and_hold_their_slots(tmp_path, monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(state_inbox, "time", SimpleNamespace(monotonic=lambda: clock.now))
+
+    async def receive_slowly():
+        inbox, streams = StateInbox(max_state_size=100), [asyncio.StreamReader() for _ in range(4)]
+        with contextlib.ExitStack() as stack:
+            deliveries = [stack.enter_context(inbox.expect_state(i, 1, "host", tmp_path / str(i))) for i in range(4)]
+            requests = (SimpleNamespace(content_length=100, content=stream) for stream in streams)
+            calls = (Mock(arguments=[str(index), "1"], request=request) for index, request in enumerate(requests))
+            uploads = [asyncio.create_task(inbox.receive_state(call, "host")) for call in calls]
+            for _ in range(60):
+                for stream in streams[:3]:
+                    stream.feed_data(b"x")
+                await asyncio.sleep(0)
+                clock.now += 1
+                inbox.record_leader_contact()
+            assert not any(upload.done() for upload in uploads)
+            assert [delivery.charged_seconds for delivery in deliveries] == pytest.approx([20, 20, 20, 60])
+            audits = [Audit(Mock(), is_stalled=True, awaited=delivery) for delivery in deliveries]
+            assert [audit.holds_slot for audit in audits] == [True, True, True, False]
+
+    asyncio.run(receive_slowly())

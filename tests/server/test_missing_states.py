@@ -1,0 +1,57 @@
+"""A state that does not arrive costs a worker its weight only if neither the link nor the auditor can be the cause."""
+
+import random
+
+import pytest
+
+from harness.audit_leader import SimulatedLeader
+
+SITES = ["a"] * 10 + ["b"] * 10
+SITE_B = range(10, 20)
+
+
+def run_leader(seed, get_state_seconds, round_count=150, sites=SITES, **options):
+    leader = SimulatedLeader(sites, seed, get_state_seconds=get_state_seconds, **options)
+    leader.run_rounds(round_count)
+    return leader
+
+
+@pytest.mark.parametrize("auditor_count", [1, 2])
+@pytest.mark.parametrize("seed", range(2))
+def test_site_that_cannot_reach_an_auditor_keeps_its_weight(auditor_count, seed):
+    """WRONG-1035"""
+
+    def get_state_seconds(auditor, worker):
+        return None if auditor == "auditor-0" and worker in SITE_B else 0.1
+
+    leader = run_leader(seed, get_state_seconds, auditor_count=auditor_count)
+    assert (leader.list_failures(), leader.weightless_rounds) == ([], {})
+    assert leader.list_unaudited() == ([] if auditor_count == 2 else list(SITE_B))
+
+
+def test_host_that_cannot_reach_one_of_two_auditors_is_audited_by_the_other():
+    leader = run_leader(0, lambda auditor, worker: None if (auditor, worker) == ("auditor-0", 3) else 0.1, 250)
+    assert leader.list_failures() == [] and leader.dispatcher.history.state.standings.verified_rounds[3] > 150
+    assert max(leader.weightless_rounds.get(3, [0])) < 150
+
+
+def test_more_than_f_silent_workers_are_the_fault_of_a_link():
+    leader = run_leader(0, lambda _, worker: None if worker < 5 else 0.1, auditor_count=1)
+    assert leader.list_failures() == []
+    assert leader.list_unaudited() == list(range(5))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_link_on_which_only_some_states_meet_the_timeout_suspends_nobody(seed):
+    generator = random.Random(seed)
+    leader = run_leader(seed, lambda _, worker: generator.uniform(20, 40) if worker in SITE_B else 0.1, 250)
+    assert (leader.list_failures(), leader.weightless_rounds) == ([], {})
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_worker_that_contributes_while_its_state_is_overdue_loses_its_weight_long_before_the_timeout(seed):
+    """WRONG-1040"""
+    leader = run_leader(seed, lambda _, worker: None if worker in (0, 1) else 0.1, 200)
+    for worker in (0, 1):
+        assert leader.weightless_rounds[worker][0] <= leader.first_request_rounds[worker] + 8
+    assert {worker for worker, _ in leader.list_failures()} == {0, 1}
