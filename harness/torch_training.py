@@ -40,7 +40,7 @@ def start_cluster(
     directory, model, *, worker_count=1, site_count=1, auditor_count=0, algorithm=LIVE_BATCH_NORM, **run_settings
 ):
     """By default every round waits for all steps of all workers, so that results do not depend on timing."""
-    defaults = {"quorum": worker_count, "min_local_steps": run_settings["local_steps"]}
+    defaults = {"quorum": worker_count, "min_local_steps": run_settings["local_steps"], "seed": 0}
     run = RunSettings(**(defaults | run_settings))
     options = {"worker_count": worker_count, "site_count": site_count, "algorithm": algorithm}
     with LocalCluster.create(directory, run, auditor_count=auditor_count, **options) as cluster:

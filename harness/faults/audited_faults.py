@@ -26,7 +26,7 @@ from pullpush.launcher.local.local_cluster import LocalCluster
 
 HONEST_BEHAVIOR = {"step_seconds": 0.01, "pause_rate": 0.01, "pause_seconds": 0.8, "divergence_rate": 0.002}
 FAULT_WEIGHTS = {"kill worker": 8, "pause worker": 4, "kill leader": 1, "kill server": 1, "kill auditor": 0.5}
-_RUN = RunSettings(rounds=20_000, local_steps=8, min_local_steps=2, quorum=3, deadline_seconds=0.3)
+_RUN = RunSettings(rounds=20_000, local_steps=8, min_local_steps=2, quorum=3, deadline_seconds=0.3, seed=0)
 _FAULT_INTERVAL_SECONDS = 2
 _READER_INTERVAL_SECONDS = 1.0
 _CHECKS = (

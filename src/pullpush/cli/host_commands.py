@@ -45,7 +45,12 @@ def init(
     local_steps: Annotated[int | None, typer.Option(min=1, max=10**9, help="Steps per round; default 500.")] = None,
     quorum: Quorum = None,
     rule: RuleOption = None,
-    seed: Annotated[int | None, typer.Option(min=0, max=2**32 - 1, help="Data order seed; default 0.")] = None,
+    seed: Annotated[
+        int | None,
+        typer.Option(
+            min=0, max=2**32 - 1, help="Data order seed; by default, or if 0, derived from the initial model."
+        ),
+    ] = None,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
     batch_norm_start: BatchNormStart = None,

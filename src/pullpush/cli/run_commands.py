@@ -42,7 +42,14 @@ Auditors = Annotated[int | None, typer.Option(min=0, max=256, help="Processes th
 Sites = Annotated[int | None, typer.Option(min=1, help="Groups of workers, each with an aggregator. At most 26.")]
 Rounds = Annotated[int, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")]
 LocalSteps = Annotated[int, typer.Option(min=1, max=10**9, help="Optimizer steps per round (H).")]
-Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="Seeds the data order and the demo's task.")]
+Seed = Annotated[
+    int,
+    typer.Option(
+        min=0,
+        max=2**32 - 1,
+        help="Seeds the data order and the demo's task. Under `run`, 0 derives the order from the initial model.",
+    ),
+]
 UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="Commit log. By default etcd if on PATH.")]
 OutputDirectory = Annotated[Path | None, create_path_option("By default a new or unfinished run in runs/.")]
 

@@ -132,7 +132,7 @@ class ClusterPlan:
             local_steps=self.local_steps or document.run.local_steps,
             quorum=self.quorum or document.run.quorum,
             finish_by=finish_by,
-            seed=document.run.seed if self.seed is None else self.seed or None,
+            seed=self.seed or None,  # A template's seed would repeat the batches of its run.
             batch_norm_start=self.batch_norm_start,  # A template's value applied to its own initial model.
         )
         if self.auditors:

@@ -107,7 +107,7 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None, r
             quorum=options.quorum,
             batch_norm_start=options.batch_norm_start,
             finish_by=finish_by,
-            seed=options.seed or None,
+            seed=(options.seed or None) if options.command_name == "run" else options.seed,
             pause_seconds=options.pause_seconds,
         ),
         worker_count=options.worker_count,

@@ -215,6 +215,7 @@ async def _read_rule_state(source: ReplicaSource, head: Record) -> RuleState:
 
 def _create_first_record(config: Config, membership: Membership, epoch: int, generation: int) -> Record:
     tensors, layout = load_initial_model(config.initial_model_path)
+    model_hash = compute_model_hash(tensors)
     manifest = Manifest(
         format_version=FORMAT_VERSION,
         run_id=secrets.token_hex(8),
@@ -225,14 +226,15 @@ def _create_first_record(config: Config, membership: Membership, epoch: int, gen
         settings=resolve_fixed_settings(config),
         outer_optimizer=get_default_optimizer_kind(),
         channels=tuple(CHANNELS),
-        seed=config.run.seed or 0,
+        # A run that continues from another run's model must not repeat that run's batches.
+        seed=int(model_hash[:8], 16) if config.run.seed is None else config.run.seed,
         rule_version=create_rule(config.algorithm).version,
     )
     commit = Commit(
         round=0,
         attempt=create_attempt_id(epoch),
         parent_hash="",
-        model_hash=compute_model_hash(tensors),
+        model_hash=model_hash,
         batch_norm=create_first_state(config, layout.specs),
     )
     record = Record(
