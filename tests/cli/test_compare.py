@@ -22,10 +22,10 @@ def create_model():
 def create_batches(index):
     return torch.randn(12, 16, 4, generator=torch.Generator().manual_seed(index)) + torch.eye(4)[index]
 
-def take_step(model, optimizer, inputs, has_closure=False):
+def take_step(model, optimizer, inputs, has_closure=False, criterion=nn.functional.cross_entropy):
     def compute_gradients():
         optimizer.zero_grad()
-        nn.functional.cross_entropy(model(inputs), inputs.argmax(1)).backward()
+        criterion(model(inputs), inputs.argmax(1)).backward()
 
     optimizer.step(compute_gradients if has_closure else compute_gradients())
 
@@ -34,9 +34,11 @@ if sys.argv[1:] == ["evaluate"]:
     list(pullpush.evaluate_commits(model, [(held_out, held_out.argmax(1))]))
 elif __name__ == "__main__":
     optimizer = torch.optim.Adam(model.parameters(), lr=0.02)
-    with pullpush.Worker(model, optimizer, scheduler=lambda completed_rounds: 0.5**completed_rounds) as worker:
+    options = {"scheduler": lambda completed_rounds: 0.5**completed_rounds, "input_shape": (4,)}
+    with pullpush.Worker(model, optimizer, **options) as worker:
+        criterion = pullpush.AdjustedLoss(nn.CrossEntropyLoss(), 1 + 3 * torch.eye(4)[worker.index])
         for inputs in worker.iterate(list(create_batches(worker.index))):
-            take_step(model, optimizer, inputs, has_closure=worker.index == 1)
+            take_step(model, optimizer, inputs, worker.index == 1, criterion)
 """
 
 

@@ -85,6 +85,17 @@ def test_run_that_finish_by_left_few_steps_is_degraded(ordered_steps, expected):
     assert summarize_statistics(statistics)["degradations"] == expected
 
 
+def test_calibration_round_hides_neither_skipped_rounds_nor_missing_steps():
+    """WRONG-1120. The calibration in round 1 took 5 steps."""
+    statistics = create_statistics([{0: (1, 1)}] * 90, ["a"])
+    statistics.records[0].manifest.settings["run.local_steps"] = 50
+    for index, record in enumerate(statistics.records[1:], 1):
+        fields = {"next_local_steps": 5, "rebased_layers": () if index == 1 else None, "schedule_round": index + 9}
+        statistics.records[index] = replace(record, commit=replace(record.commit, **fields))
+    summary = summarize_statistics(statistics)
+    assert (summary["skipped_rounds"], summary["degradations"]) == (10, ["finish_by left 9% of the planned steps"])
+
+
 @pytest.mark.parametrize(("sites", "field"), [("aa", "warnings"), ("ab", "degradations")])
 def test_workers_that_the_run_never_admitted_are_reported(sites, field):
     statistics = create_statistics([{0: (1, 1)}], list(sites))

@@ -181,7 +181,14 @@ class RunStatistics:
     @property
     def skipped_round_count(self) -> int:
         """The rounds of the schedule that were skipped for `finish_by`."""
-        return max(self.records[-1].commit.schedule_round - self.records[-1].round, 0)
+        head, manifest = self.records[-1].commit, self.records[0].manifest
+        calibration_count = sum(record.commit.rebased_layers is not None for record in self.rounds)
+        # A calibration round does not advance the schedule, which later skips each whole round of their steps.
+        undone_step_count = head.batch_norm.undone_step_count if head.batch_norm else 0
+        undone_count = (
+            undone_step_count // manifest.settings["run.local_steps"] if undone_step_count and manifest else 0
+        )
+        return max(head.schedule_round - head.round + calibration_count - undone_count, 0)
 
     @property
     def mean_step_count(self) -> float:

@@ -5,6 +5,7 @@ workers together. Contributions with under half of `local_steps` on average also
 """
 
 from dataclasses import dataclass
+from itertools import pairwise
 from statistics import median_high
 
 from pullpush.algorithm.settings import AlgorithmSettings
@@ -60,12 +61,17 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
     if 0 < statistics.mean_step_count < (1 - _MAX_MISSING_FRACTION) * local_steps:
         message = f"contributions had {statistics.mean_step_count:.0f} of {local_steps} local steps on average"
         shortfalls.append(Shortfall(message))
-    # Round 1 is never shortened, so it shows how many steps a fixed deadline allows.
-    full_steps = median_high([member.steps for record in statistics.rounds[:1] for member in record.sealed] or [0])
-    ordered_count = sum(
-        min(record.commit.next_local_steps or full_steps, full_steps) for record in statistics.records[:-1]
-    )
-    planned_step_count = (round_count + skipped_count) * full_steps
+    # The steps that finish_by ordered for each round that trained. None means all.
+    orders = [
+        (parent.commit.next_local_steps, record)
+        for parent, record in pairwise(statistics.records)
+        if record.commit.rebased_layers is None
+    ]
+    # A round that was not shortened shows how many steps a fixed deadline allows.
+    full_round = next((record for steps, record in orders if steps is None), None)
+    full_steps = median_high([member.steps for member in full_round.sealed] or [0]) if full_round else local_steps
+    ordered_count = sum(min(steps or full_steps, full_steps) for steps, _ in orders)
+    planned_step_count = (len(orders) + skipped_count) * full_steps
     if ordered_count < _MIN_STEP_FRACTION * planned_step_count:
         message = f"finish_by left {ordered_count / planned_step_count:.0%} of the planned steps"
         shortfalls.append(Shortfall(message, is_severe=True))

@@ -80,6 +80,12 @@ def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Pa
         write_initial_model(config, command, warm_start)
     elif warm_start:
         tensors, specs = load_model(path)
+        if command and not resume:  # New classes get the script's own values, which need not repeat.
+            with capture_candidate(config, lambda other: write_initial_model(other, command, warm_start)) as candidate:
+                if load_initial_model(candidate)[1].specs != load_initial_model(path)[1].specs:
+                    raise ConfigError(
+                        f"{path} has other tensors than the script's model; start a new run in another directory"
+                    )
         values = fit_checkpoint(load_checkpoint(warm_start), specs or describe_arrays(tensors), tensors).tensors
         if compute_model_hash(values) != compute_model_hash(tensors):
             raise ConfigError(f"{path} exists and differs from {warm_start}; start a new run in another directory")

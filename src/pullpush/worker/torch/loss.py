@@ -1,11 +1,14 @@
 """The adjusted loss as a PyTorch criterion."""
 
+import os
+
 import torch
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 from torch.utils._pytree import tree_map_only
 
 from pullpush.algorithm.adjusted_loss import compute_adjustment
+from pullpush.worker.environment import GRADIENT_STORE_VARIABLE
 from pullpush.worker.torch.criteria import Criterion, check_criterion, convert_to_cross_entropy
 
 
@@ -35,6 +38,8 @@ class AdjustedLoss(nn.Module):
         self.criterion = criterion
         class_counts, reference_counts = tree_map_only(Tensor, Tensor.cpu, (class_counts, reference_counts))
         offsets, self._margin = compute_adjustment(class_counts, reference_counts, worker_count=worker_count)
+        if GRADIENT_STORE_VARIABLE in os.environ:  # The synchronized run of `pullpush compare` has no skew to adjust.
+            offsets[:], self._margin = 0, 0.0
         self._offsets = torch.from_numpy(offsets)
         self._classes = torch.arange(len(offsets))
         if convert_to_cross_entropy(criterion) is None:

@@ -132,7 +132,8 @@ class Worker:
         averages = MovingAverages(model, [(average, unwrap_model(source)) for average, source in pairs])
         with unfreezing.mark_trainable():
             specs = describe_tensors(tensors, averages.inner_tensors)
-        preconditioner = None if input_shape is None else Preconditioner(model, input_shape)
+        is_baseline = GRADIENT_STORE_VARIABLE in os.environ  # The synchronized run of `pullpush compare`.
+        preconditioner = None if input_shape is None or is_baseline else Preconditioner(model, input_shape)
         batch_norm = BatchNormControl(model, optimizer, self.config)
 
         def join_run() -> tuple[Any, ...]:
