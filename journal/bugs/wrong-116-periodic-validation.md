@@ -59,3 +59,17 @@ The reserve never exceeds the unused total, so a run that fits is still unchange
 
 **Cost.** Long pauses that follow the schedule do not shrink with the steps, and miss more often than under the first version. Steps and rounds are what a training loop counts, so they decided.
 Without a declaration, runs miss more often than before; the error names the key and the measured total. An unplanned stall of most workers uses up the declared time, since it looks the same.
+
+## Release 0.7.0: one long pause
+
+A test of the operator's commands declared one validation of 20 s in round 14 of 20, and missed a deadline that the shortest rounds would have met. Before any pause had been seen, the leader reserved only the share of the steps that fit.
+Until the first pause, it now also reserves whatever the shortest rounds would leave, so the reserve alone never causes a skip. Simulated clock, 100 late runs of 20 to 200 rounds per column, with cells as above:
+
+| Reserve | 5 to 30%: steps | rounds | schedule | 30 to 65%: steps | rounds | schedule |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 1; 77% | 4; 74% | 4; 74% | 13; 74% | 22; 68% | 29; 70% |
+| **Until the first pause** | 0; 74% | 0; 73% | 0; 73% | 0; 64% | 4; 60% | 7; 61% |
+| Always | 0; 73% | 0; 73% | 0; 73% | 0; 59% | 4; 60% | 7; 61% |
+
+The last row met no further deadline, and ended runs whose pauses follow the steps after half of their time. Whether the eleven remaining runs could have fitted was not checked; their pauses can exceed the whole time.
+The test is `test_late_run_with_one_declared_pause_finishes_in_time`.

@@ -90,6 +90,12 @@ def test_late_run_whose_third_pause_is_due_after_its_end_finishes_in_time(monkey
     assert seconds < 70
 
 
+@pytest.mark.parametrize("paused_round", [5, 14, 20])
+def test_late_run_with_one_declared_pause_finishes_in_time(monkeypatch, paused_round):
+    _, seconds = simulate_run(monkeypatch, 20, 36, lambda counts: 20.0 * (len(counts) == paused_round), 20)
+    assert seconds < 36
+
+
 @pytest.mark.parametrize("pause_seconds", [None, 200])
 def test_run_with_time_for_one_more_pause_is_unchanged(monkeypatch, pause_seconds):
     available_seconds = 1.1 * 200 + 11 * 20 + pacing.EXPORT_RESERVE_SECONDS + 1

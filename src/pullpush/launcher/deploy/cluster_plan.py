@@ -165,9 +165,18 @@ class ClusterPlan:
                 "--template gives the hosts and ports, except those of --servers, --workers, --spares and --auditors; "
                 "to change them, edit the new file and run `init`"
             )
-        document = Config.load(template).document
+        document = (config := Config.load(template)).document
         if self.workers:
-            document = replace(document, workers=self._plan_workers(self.workers, document.workers))
+            workers = self._plan_workers(self.workers, document.workers)
+            # The template's quorum was chosen for its fleet. In a larger one, hostile workers alone could reach it.
+            quorum = document.run.quorum and -(
+                -document.run.quorum * sum(group.count for group in workers) // config.worker_count
+            )
+            if quorum != document.run.quorum and not self.quorum:
+                print(
+                    f"{template}: run.quorum = {document.run.quorum} becomes {quorum} for this fleet", file=sys.stderr
+                )
+            document = replace(document, workers=workers, run=replace(document.run, quorum=quorum))
         if self.servers:
             document = replace(document, servers=self._plan_servers(self.servers))
         revoked = sorted(set().union(*map(_read_template_revocations, _list_link_paths(template))))

@@ -14,6 +14,7 @@ from pullpush.concurrency import race, start_task
 from pullpush.config import Config
 from pullpush.errors import ConfigError, PullPushError, RefusedError
 from pullpush.protocol import routes
+from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import (
     AggregateSketch,
     AggregatorOrder,
@@ -89,12 +90,11 @@ class Aggregator(Service):
         async def receive_orders() -> None:
             while (message := await websocket.receive()).type == WSMsgType.BINARY:
                 order = msgspec.msgpack.decode(message.data, type=AggregatorOrder)
-                # Generations are compared, since a leader from before a resumption can have the higher round. If the
-                # other leader is in fact the outdated one, it steps down, and this leader reconnects.
-                generations = [other.announcement.generation for other in self._state.links if other.announcement]
-                if order.announcement.generation < max(generations, default=0):
+                link.manifest = order.manifest or link.manifest
+                # If the other leader is in fact the outdated one, it steps down, and this leader reconnects.
+                if self._is_superseded(link, order.announcement):
                     return
-                link.manifest = self._offered_manifest = order.manifest or link.manifest
+                self._offered_manifest = link.manifest
                 if self._must_yield_to_other_run(link, order.announcement):
                     return
                 self._apply_order(link, order)
@@ -118,6 +118,23 @@ class Aggregator(Service):
         finally:
             self._state.links.discard(link)
         return websocket
+
+    def _is_superseded(self, link: LeaderLink, announcement: Announcement) -> bool:
+        """Returns whether another link has a later term. The epochs of another run's commit log are not comparable.
+
+        The generation comes first, since a leader from before a resumption can have the higher round.
+        """
+
+        def get_term(other: Announcement) -> tuple[int, int, LogId, int]:
+            return other.generation, other.head.round, other.log_id, other.epoch
+
+        return any(
+            get_term(other.announcement) > get_term(announcement)
+            if other.manifest == link.manifest
+            else other.announcement.generation > announcement.generation
+            for other in self._state.links
+            if other.announcement and other is not link
+        )
 
     def _must_yield_to_other_run(self, link: LeaderLink, announcement: Announcement) -> bool:
         """Returns whether another link's run, with another manifest, is at least as far as `announcement`.

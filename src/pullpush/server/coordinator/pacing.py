@@ -66,16 +66,24 @@ def measure_round_cost(
 
 
 def compute_pause_reserve(
-    pause_seconds: float, pauses: PauseTotals, planned_step_count: int, step_seconds: float, available_seconds: float
+    pause_seconds: float,
+    pauses: PauseTotals,
+    planned_step_count: int,
+    step_seconds: float,
+    available_seconds: float,
+    spare_seconds: float,
 ) -> float:
     """Returns the part of `available_seconds` to reserve for the declared `pause_seconds` that `pauses` have not used.
 
     `pause_seconds` is the total for `planned_step_count` steps. A run without time for all steps reserves only the
-    share of the steps that fit, plus one pause. See journal/bugs/wrong-116-periodic-validation.md.
+    share of the steps that fit, plus one pause. The first pause may be the whole total, so until then it also reserves
+    the `spare_seconds` that the shortest rounds would leave. See journal/bugs/wrong-116-periodic-validation.md.
     """
     paused_step_seconds = max(pause_seconds / planned_step_count, pauses.seconds / max(pauses.step_count, 1))
     step_count = max(available_seconds - pauses.longest_seconds, 0) / (step_seconds + paused_step_seconds)
     expected_seconds = step_count * paused_step_seconds + pauses.longest_seconds
+    if not pauses.seconds:
+        expected_seconds = max(expected_seconds, spare_seconds)
     return min(max(pause_seconds - pauses.seconds, 0), expected_seconds, available_seconds)
 
 
@@ -105,19 +113,19 @@ def plan_pace(
     step_seconds = max(statistics.median_low(cost.step_seconds for cost in recent_costs), 1e-9)
     overhead_seconds = statistics.median_low(cost.overhead_seconds for cost in recent_costs)
     available_seconds = max(seconds_left - EXPORT_RESERVE_SECONDS - overhead_seconds, 0)
+    most_steps = local_steps
+    if deadline_seconds is not None:  # A fixed deadline limits the steps that a round can have.
+        most_steps = min(max(int(deadline_seconds / step_seconds), min_local_steps), local_steps)
+    fewest_steps = min(STRAGGLER_SLOWDOWN * min_local_steps, most_steps)
+    shortest_order = fewest_steps if fewest_steps < most_steps else local_steps
     available_seconds -= compute_pause_reserve(
         pause_seconds,
         pauses,
         round_count * local_steps,
         step_seconds + overhead_seconds / local_steps,
         available_seconds,
+        available_seconds - remaining_count * (fewest_steps * step_seconds + overhead_seconds),
     )
-
-    most_steps = local_steps
-    if deadline_seconds is not None:  # A fixed deadline limits the steps that a round can have.
-        most_steps = min(max(int(deadline_seconds / step_seconds), min_local_steps), local_steps)
-    fewest_steps = min(STRAGGLER_SLOWDOWN * min_local_steps, most_steps)
-    shortest_order = fewest_steps if fewest_steps < most_steps else local_steps
     fitting_steps = int((available_seconds / remaining_count - overhead_seconds) / step_seconds)
     if fitting_steps >= most_steps:
         return unchanged
