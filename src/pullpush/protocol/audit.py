@@ -164,7 +164,5 @@ class AuditStatus(Struct, frozen=True, kw_only=True):
     """Workers that have no weight until an audit passes."""
     unaudited_workers: list[int] = []
     """Workers whose shard has had no auditor for so long that the run is degraded."""
-    auditable_rounds: list[int] = []
-    """The committed rounds that an audit can still replay."""
     verified_rounds: list[int] = []
     """By worker index: its newest round that passed an audit, or 0."""

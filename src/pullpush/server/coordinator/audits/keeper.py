@@ -257,9 +257,6 @@ class AuditKeeper:
             accused_workers=self._dispatcher.list_accused(),
             suspended_workers=np.flatnonzero(is_suspended).tolist(),
             unaudited_workers=list_unaudited_workers(history.state),
-            auditable_rounds=sorted(
-                {entry.header.round for entries in history.ledger.contributions.values() for entry in entries}
-            ),
             verified_rounds=standings.verified_rounds.tolist(),
         )
 
