@@ -185,6 +185,23 @@ def test_assigned_collate_function_and_sampler_weights_take_effect():
     assert read_epochs(loader, begin_epoch) == {0: [(0, 0)] * 6, 1: [(1, 1)] * 6}
 
 
+class Curriculum(Settings):
+    def __len__(self):
+        return 4
+
+    def set_epoch(self, epoch):
+        self.setting = epoch
+
+
+@pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}], ids=str)
+def test_dataset_keeps_the_epoch_that_the_script_sets(options):
+    loader = DataLoader(Curriculum(), None, **options)
+    epochs = read_epochs(loader, lambda epoch: loader.dataset.set_epoch(epoch + 10))
+    assert [setting for _, setting in epochs[0] + epochs[1]] == [10] * 6 + [11] * 6
+    epochs = read_epochs(DataLoader(Curriculum(), None, **options), lambda _: None)
+    assert [setting for _, setting in epochs[0] + epochs[1]] == [0] * 4 + [1] * 4 + [2] * 4
+
+
 def test_change_of_the_dataset_in_on_round_start_takes_effect():
     loader = DataLoader(Settings(), None, num_workers=1)
     epochs = read_epochs(

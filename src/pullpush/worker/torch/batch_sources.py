@@ -16,6 +16,7 @@ from pullpush.errors import ConfigError
 from pullpush.worker.torch.loader_contents import OwnGenerators
 from pullpush.worker.torch.seeded_loader import BatchKey, SeededLoader
 from pullpush.worker.torch.seeding import Purpose, Seeds
+from pullpush.worker.torch.set_epoch_calls import call_set_epoch, is_set_by_script, watch_set_epoch
 
 Batch = TypeVar("Batch")
 _Item = TypeVar("_Item", covariant=True)
@@ -97,10 +98,14 @@ class BatchSource(ABC):
         stream = getattr(self.loader, "dataset", self.loader)
         self._sampler_generators.collect_from(component for component in components if component is not stream)
         self._seeds.seed_own_generators(self._sampler_generators, Purpose.EPOCH, epoch_number, 0)
-        for component in components:
+        for component in components[2:] if self._is_epoch_set_by_script() else components:
             if _has_set_epoch(component):
                 self._seeds.seed_global_generators(Purpose.EPOCH, epoch_number, 0)
-                component.set_epoch(epoch_number)
+                call_set_epoch(component, epoch_number)
+
+    def _is_epoch_set_by_script(self) -> bool:
+        """Returns whether to leave the epoch of the loader and its dataset alone. A stream's is its position."""
+        return False
 
     def _seed_items(self, items: Iterable[Any], purpose: Purpose, epoch: int, first_offset: int = 0) -> Iterator[Any]:
         """Seeds the global generators before each item is drawn."""
@@ -132,6 +137,8 @@ class _MapStyleSource(BatchSource):
         self._dataset_generators = OwnGenerators()
         self._may_count_epochs = any(map(_may_count_epochs, _list_components(loader)[2:]))
         self._opened_epoch_count = 0
+        watch_set_epoch(loader)
+        watch_set_epoch(loader.dataset)
 
     def locate_position(self, position: int) -> tuple[int, int]:
         # The script's own sampler may go on beyond its length, so `_skip_to_cursor` measures its first epoch.
@@ -143,7 +150,9 @@ class _MapStyleSource(BatchSource):
             self._seeded_loader = SeededLoader(self.loader, self._seeds, self._dataset_generators)
         # The loader seeds its workers.
         self._seeds.seed_global_generators(Purpose.EPOCH, cursor.epoch_number, 1 + cursor.offset)
-        for batch in self._seeded_loader.load_batches(cursor.epoch_number, keys):
+        for batch in self._seeded_loader.load_batches(
+            keys, cursor.epoch_number, is_set_by_script=self._is_epoch_set_by_script()
+        ):
             self._seeds.seed_global_generators(Purpose.STEP, cursor.epoch_number, cursor.offset)
             yield batch
 
@@ -151,6 +160,9 @@ class _MapStyleSource(BatchSource):
         if self._seeded_loader:
             self._seeded_loader.close()
         self._seeded_loader = None
+
+    def _is_epoch_set_by_script(self) -> bool:
+        return is_set_by_script(self.loader) or is_set_by_script(self.loader.dataset)
 
     def _generate_keys(self, cursor: Cursor, epoch: int) -> Iterator[BatchKey]:
         if self._may_count_epochs:

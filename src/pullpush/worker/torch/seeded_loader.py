@@ -8,6 +8,7 @@ from torch.utils.data import DataLoader, Dataset, get_worker_info
 
 from pullpush.worker.torch.loader_contents import OwnGenerators, list_nested_owners
 from pullpush.worker.torch.seeding import Purpose, Seeds
+from pullpush.worker.torch.set_epoch_calls import call_set_epoch
 
 
 class BatchKey(NamedTuple):
@@ -39,9 +40,9 @@ class SeededLoader:
             persistent_workers=loader.persistent_workers,
         )
 
-    def load_batches(self, epoch: int, keys: Iterator[BatchKey]) -> Iterator[Any]:
+    def load_batches(self, keys: Iterator[BatchKey], epoch: int, *, is_set_by_script: bool) -> Iterator[Any]:
         """Call after the dataset's `set_epoch`. Batches that an earlier call has prefetched are dropped."""
-        self._dataset.epoch = epoch
+        self._dataset.epoch = None if is_set_by_script else epoch
         self._keys.keys = keys
         return iter(self._loader)
 
@@ -62,6 +63,7 @@ class _SeededDataset(Dataset[Any]):
     def __init__(self, loader: DataLoader[Any], seeds: Seeds, generators: OwnGenerators) -> None:
         self.dataset: Any = loader.dataset
         self.epoch: int | None = None
+        """The argument of the dataset's last `set_epoch`; None if the script calls that method itself."""
         self._collate = loader.collate_fn
         self._is_batched = loader.batch_sampler is not None
         self._seeds = seeds
@@ -69,14 +71,15 @@ class _SeededDataset(Dataset[Any]):
         self._has_generators = False
 
     def __getitem__(self, key: BatchKey) -> Any:
-        if key.epoch != self.epoch and hasattr(self.dataset, "set_epoch"):  # A persistent worker has an old copy.
+        # A persistent worker has an old copy of the dataset.
+        if self.epoch not in (None, key.epoch) and hasattr(self.dataset, "set_epoch"):
             self._seeds.seed_global_generators(Purpose.EPOCH, key.epoch, 0)
-            self.dataset.set_epoch(key.epoch)
+            call_set_epoch(self.dataset, key.epoch)
+            self.epoch = key.epoch
             self._has_generators = False
         if not self._has_generators:  # `worker_init_fn` and `set_epoch` may replace or seed the generators.
             self._generators.collect_from(list_nested_owners([self.dataset, self._collate]))
             self._has_generators = True
-        self.epoch = key.epoch
         self._seeds.seed_global_generators(Purpose.AUGMENTATION, key.epoch, key.offset)
         self._seeds.seed_own_generators(self._generators, Purpose.AUGMENTATION, key.epoch, key.offset)
         if not self._is_batched:
