@@ -87,8 +87,8 @@ A sampler of the script's own without `set_epoch` is drawn through the earlier e
 
 ## What remains
 
-- A fixed order or a function repeats the batches by which the worker was ahead, unless `batches_per_step` accounts for them. The true position is lost with the host.
-- A sample on which the dataset raises now ends every restart in that round, where a new shuffle used to postpone it to a later point.
+- A fixed order or a function repeats the batches by which the worker was ahead, unless `batches_per_step` accounts for them or its host has [the loop record](loader-changes.md#the-loop-record).
+- A sample on which the dataset raises ends every restart of a stream or of an audited worker ([HANG-1051](bugs/hang-1051-restart-never-passes-a-batch.md)).
 - torchdata 0.11's `StatefulDataLoader` was run by hand in four configurations. The suite has a stand-in, since torchdata is no dependency.
 
 tests/pytorch/test_data_order.py and test_data_order_runs.py replace test_batches.py and test_batch_comparison.py, which older entries name.

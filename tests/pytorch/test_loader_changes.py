@@ -73,6 +73,13 @@ def test_equal_generators_stay_equal_and_others_stay_different(create_generator,
     assert read_batches(create_loader(), 3, 1) == batches[10:]
 
 
+@pytest.mark.xfail(strict=True, reason="WRONG-1053: a generator that only a closure holds is not found")
+def test_generator_in_a_closure_stays_equal_to_its_partner():
+    first, second = (RandomTransform(random.Random(0)) for _ in range(2))
+    batches = read_batches(DataLoader(Draws(first, lambda index: second(index + 1)), None), 1, 1)
+    assert all(one == other for one, other in batches)
+
+
 def test_validation_that_draws_from_one_generator_changes_no_batch():
     loaders = [DataLoader(Draws(*(RandomTransform(random.Random(0)) for _ in range(2))), None) for _ in range(2)]
     order = create_order(loaders[0])
@@ -172,6 +179,12 @@ def test_stream_stays_open_until_the_script_changes_it(allow_repeats):
         stream, lambda epoch: setattr(stream, "setting", 1000.0 * (epoch >= 3)), epochs=4, allow_repeats=allow_repeats
     )
     assert stream.opening_count == 2 and epochs[2][0] == (6, 0) and epochs[3][0] == (0 if allow_repeats else 9, 1000)
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-1054: only an assigned attribute restarts a stream")
+def test_change_of_a_streams_class_attribute_takes_effect(monkeypatch):
+    epochs = read_epochs(SettingsStream(), partial(monkeypatch.setattr, SettingsStream, "setting"))
+    assert epochs[1][0] == (6, 1)
 
 
 def test_assigned_collate_function_and_sampler_weights_take_effect():

@@ -109,3 +109,18 @@ def test_restart_continues_after_a_batch_that_has_failed_twice(cluster, failure_
             read_values(cluster, DataLoader(range(100), None, collate_fn=fail_on_three), [])
     read_values(cluster, DataLoader(range(100), None), values := [])
     assert values == expected
+
+
+@pytest.mark.xfail(strict=True, raises=ZeroDivisionError, reason="HANG-1051: a stream loads the batches that it skips")
+def test_stream_continues_after_a_batch_that_has_failed_twice(cluster):
+    class Stream:
+        def set_epoch(self, epoch):
+            pass
+
+        def __iter__(self):
+            return (1 / (value - 3) for value in range(100))
+
+    for _ in range(2):
+        with contextlib.suppress(ZeroDivisionError):
+            read_values(cluster, Stream(), [])
+    read_values(cluster, Stream(), [])
