@@ -18,7 +18,7 @@ from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, RuleResult
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
-from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback, needs_dither
+from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
@@ -282,12 +282,10 @@ class Simulation:
     def _quantize_values(self, values: Floats, bits: int, sender: int, term_count: int) -> Floats:
         seed = self.round_number * 64 + sender
         if self.settings.has_sum_feedback:
-            term_bits = self.settings.upload_bits if sender else self.settings.site_sum_bits
-            has_dither = needs_dither(bits, term_bits, term_count, has_residual=sender in self._sum_residuals)
             empty_residual = np.zeros(get_encoded_size(len(values), RESIDUAL_BITS), np.uint8)
             residual = self._sum_residuals.setdefault(sender, empty_residual)
             return decode(
-                encode_with_feedback(values, bits, residual, residual, seed if has_dither else None), bits, values
+                encode_with_feedback(values, bits, residual, residual, seed if term_count > 1 else None), bits, values
             )
         return decode(encode(values, bits, "peak", dither_seed=seed), bits, values)
 

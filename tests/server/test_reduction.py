@@ -52,7 +52,7 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count, s
     return received
 
 
-@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.23), (3, 0.4)])
+@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.2), (3, 0.3)])
 def test_site_sums_add_up_to_the_weighted_sum(bits, tolerance):
     config = create_config(algorithm=AlgorithmSettings(upload_bits=32, download_bits=bits))
     slicing = create_slicing(LARGE_SPECS, 1, bits)

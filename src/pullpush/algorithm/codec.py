@@ -16,6 +16,7 @@ from pullpush.algorithm.kernels import (
     ByteGroup,
     Bytes,
     Floats,
+    Indices,
     Matrix,
     compile_block_function,
     compile_kernel,
@@ -37,6 +38,11 @@ so error feedback is stable.
 """
 _FIXED_POINT_UNIT = np.float32(2**16)
 """A block's sums are taken in int32, which vectorizes and is exact in any order. No sum exceeds 2 ** 14."""
+_TIE_FRACTION = 0.25
+_TIE_GROUP_SIZES = (1, 16)
+_MAX_TIE_DEVIATIONS = 3
+"""The standard deviations by which the count of values near ties may miss its mean, in one block and in 16. That is a
+weight within a third and a twelfth. A sample gives no exact density, and dither in every block costs 0.2 points."""
 _DITHER_COUNT = 4096
 _DITHER = np.random.RandomState(0).uniform(-0.499, 0.499, _DITHER_COUNT + BLOCK_SIZE).astype(np.float32)
 _NO_DITHER = np.zeros_like(_DITHER)
@@ -192,6 +198,20 @@ def _quantize_to_peak(values: Floats, bits: int, dither: Floats, seed: int, scal
 
 
 @compile_block_function
+def _fit_peak_level(source: Floats, bits: int, inverse_peak: np.float32) -> np.float32:
+    """Returns the peak in units of the step. The sums are of values relative to the peak, so no power overflows."""
+    peak_level = -np.float32(1 << (bits - 1))
+    if bits == 3:
+        square_sum = cube_sum = np.int32(0)
+        for j in range(BLOCK_SIZE):
+            magnitude = abs(source[j] * inverse_peak)
+            square_sum = _add_fixed_point(square_sum, magnitude * magnitude)
+            cube_sum = _add_fixed_point(cube_sum, magnitude * magnitude * magnitude)
+        peak_level = min(np.float32(-square_sum / (_STEP_FACTOR * cube_sum)), peak_level)
+    return peak_level
+
+
+@compile_block_function
 def fit_block(
     source: Floats, bits: int, block: int, levels: Floats, scales: Floats, codes: Bytes, noise: Floats | None = None
 ) -> None:
@@ -209,16 +229,8 @@ def fit_block(
         _pack_block(levels, bits, block, codes)
         return
 
-    # The sums are of values relative to the peak, so that no power overflows.
     inverse_peak = np.float32(1) / peak
-    peak_level = lowest_level
-    if bits == 3:
-        square_sum = cube_sum = np.int32(0)
-        for j in range(BLOCK_SIZE):
-            magnitude = abs(source[j] * inverse_peak)
-            square_sum = _add_fixed_point(square_sum, magnitude * magnitude)
-            cube_sum = _add_fixed_point(cube_sum, magnitude * magnitude * magnitude)
-        peak_level = min(np.float32(-square_sum / (_STEP_FACTOR * cube_sum)), lowest_level)
+    peak_level = _fit_peak_level(source, bits, inverse_peak)
 
     square_sum = product_sum = level_square_sum = np.int32(0)
     for j in range(BLOCK_SIZE):
@@ -242,12 +254,53 @@ def fit_block(
 
 
 @compile_kernel()
-def _quantize_to_fit(values: Floats, bits: int, dither: Floats, seed: int, scales: Floats, codes: Bytes) -> None:
+def _count_near_ties(values: Floats, bits: int, near_counts: Indices, nonzero_counts: Indices) -> None:
+    """Counts each block's values within `_TIE_FRACTION / 2` steps of a tie between two levels of `fit_block`."""
+    scratch = np.empty(1, np.float32)
+    for block in range(len(near_counts)):
+        source = values[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
+        peak = _find_peak(source, scratch)
+        near_count = nonzero_count = np.int32(0)
+        if _MIN_MAGNITUDE < abs(peak) < np.inf:
+            inverse_peak = np.float32(1) / peak
+            peak_level = _fit_peak_level(source, bits, inverse_peak)
+            for j in range(BLOCK_SIZE):
+                unrounded = source[j] * inverse_peak * peak_level
+                is_near = abs(unrounded - np.rint(unrounded)) > np.float32((1 - _TIE_FRACTION) / 2)
+                near_count = np.int32(near_count + is_near)
+                nonzero_count = np.int32(nonzero_count + (source[j] != 0))
+        near_counts[block], nonzero_counts[block] = near_count, nonzero_count
+
+
+def _find_uneven_blocks(values: Floats, bits: int) -> Bytes:
+    """Returns 1 for each block in which rounding to nearest would change the weight of a small term of `values`.
+
+    That weight is the density of the values at the ties, relative to an even one. A sum of rounded terms can lie on a
+    lattice, and have none there: see journal/bugs/wrong-1002-small-site-rounded-away.md.
+    """
+    counts = np.empty((2, len(values) // BLOCK_SIZE), np.int64)
+    _count_near_ties(values, bits, *counts)
+    is_uneven = np.zeros(counts.shape[1], np.uint8)
+    for group_size in _TIE_GROUP_SIZES:
+        near, nonzero = np.add.reduceat(counts, np.arange(0, len(is_uneven), group_size), axis=1)
+        variances = _TIE_FRACTION * (1 - _TIE_FRACTION) * nonzero
+        is_significant = np.square(near - _TIE_FRACTION * nonzero) > _MAX_TIE_DEVIATIONS**2 * variances
+        is_uneven |= is_significant.repeat(group_size)[: len(is_uneven)]
+    return is_uneven
+
+
+@compile_kernel()
+def _quantize_to_fit(
+    values: Floats, bits: int, dither: Floats, seed: int, has_dither: Bytes, scales: Floats, codes: Bytes
+) -> None:
     levels = np.empty(BLOCK_SIZE, np.float32)
     for block in range(len(scales)):
         offset = _get_dither_offset(block, seed)
         source = values[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
-        fit_block(source, bits, block, levels, scales, codes, dither[offset : offset + BLOCK_SIZE])
+        if has_dither[block]:
+            fit_block(source, bits, block, levels, scales, codes, dither[offset : offset + BLOCK_SIZE])
+        else:
+            fit_block(source, bits, block, levels, scales, codes)
 
 
 def encode(
@@ -270,7 +323,8 @@ def encode(
         floats[:] = values
         values[:] = 0
     elif bits < 8 and quantizer == "fitted":
-        _quantize_to_fit(values, bits, dither, dither_seed or 0, floats, codes)
+        has_dither = np.zeros(len(floats), np.uint8) if dither_seed is None else _find_uneven_blocks(values, bits)
+        _quantize_to_fit(values, bits, dither, dither_seed or 0, has_dither, floats, codes)
     else:
         _quantize_to_peak(values, bits, dither, dither_seed or 0, floats, codes)
     return payload

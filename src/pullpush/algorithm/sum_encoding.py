@@ -47,22 +47,13 @@ def _add_residual(scales: Floats, codes: Bytes, values: Floats) -> None:
                 target[j] += factor * residual[j]
 
 
-def needs_dither(bits: int, term_bits: int, term_count: int, *, has_residual: bool) -> bool:
-    """Returns whether a sum of `term_count` terms of `term_bits` needs dither at `bits`, despite its error feedback.
-
-    Rounding to nearest puts a sum back on the lattice of its largest term, and so removes a small term as a whole. A
-    residual prevents that only if the terms have a finer lattice: see
-    journal/bugs/wrong-1002-small-site-rounded-away.md.
-    """
-    return term_count > 1 and (term_bits <= bits or not has_residual)
-
-
 def encode_with_feedback(
     values: Floats, bits: int, residual: Bytes | None, next_residual: Bytes, dither_seed: int | None = None
 ) -> Bytes:
     """Returns the payload of `values` plus the parent round's `residual`, and writes its error to `next_residual`.
 
-    Overwrites `values`. `residual` and `next_residual` may be the same array.
+    Overwrites `values`. `residual` and `next_residual` may be the same array. A sum of several rounded terms needs a
+    `dither_seed`, which must differ from round to round.
     """
     if residual is not None:
         _add_residual(*split_payload(residual, len(values), RESIDUAL_BITS), values)

@@ -19,7 +19,7 @@ from pullpush.algorithm.codec import (
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.settings import ResolvedSettings
-from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback, needs_dither
+from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
 from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.messages import ReducePlan
 from pullpush.protocol.records import AttemptId
@@ -210,10 +210,8 @@ class ParameterReduction(Reduction):
 
         residual = select_segment(self.parent_residuals) if self.parent_residuals else None
         term_count = len(self._payloads if stage else self.summing_sources)
-        term_bits = self._settings.upload_bits if stage else self._settings.site_sum_bits
-        has_dither = needs_dither(bits, term_bits, term_count, has_residual=residual is not None)
         return encode_with_feedback(
-            values, bits, residual, select_segment(self.residuals), seed if has_dither else None
+            values, bits, residual, select_segment(self.residuals), seed if term_count > 1 else None
         )
 
 
