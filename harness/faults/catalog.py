@@ -439,6 +439,14 @@ for _state in ("killed", "paused", "running"):
         needs_intact_disks=True,
     )
 _register_change(
+    "replaced server host under its name",
+    server_changes.replace_host_under_its_name,
+    needs_network=True,
+    resource="servers",
+    lost_copy_count=1,
+    can_overlap=False,
+)
+_register_change(
     "replaced every server host",
     server_changes.replace_every_host,
     resource="servers",

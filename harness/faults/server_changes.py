@@ -3,7 +3,7 @@
 import time
 
 from harness.faults.cluster_files import add_servers, move_servers, remove_servers
-from harness.faults.cluster_processes import SERVER_ROLES, SITES
+from harness.faults.cluster_processes import READER_SITES, SERVER_ROLES, SITES
 from harness.faults.history import StatusRead
 from harness.faults.host_directories import copy_disk
 from pullpush import Client, UnavailableError
@@ -108,6 +108,30 @@ def replace_one_host(state, cluster, generator):
     yield site if former_names else "refused"
     cluster.start(*former_names)
     cluster.defer(discard_former_hosts, cluster, former_names)
+
+
+def replace_host_under_its_name(cluster, generator):
+    """The former machine keeps running. Later, a site that lags behind reaches only that machine."""
+    lagging_site = generator.choice([site for site in SITES[:3] if site in READER_SITES])
+    site = generator.choice([other for other in SITES[:3] if other != lagging_site])
+    network = cluster.network
+    server_names = cluster.get_names(*SERVER_ROLES, site=site)
+    client_names = cluster.get_names("worker", "reader", site=site)
+    with network.replace_machine(site):
+        former_names = list(map(cluster.retire_process, server_names))
+        cluster.kill(*client_names)
+        for name in (name for name, own_site in cluster.sites.items() if own_site == site):
+            cluster.processes[name].launch.namespace_path = network.get_namespace_path(site)
+        start_new_processes(cluster, *server_names)
+        cluster.start(*client_names)
+        cluster.wait_until_healthy()
+        with network.drop_packets([lagging_site], [other for other in SITES if other != lagging_site]):
+            cluster.wait_for_rounds(3)
+            with network.connect_former_machine(site, lagging_site):
+                time.sleep(generator.uniform(10, 15))  # The reader's earlier requests time out meanwhile.
+                yield f"{site}, former machine with {lagging_site}"
+        for name in former_names:
+            cluster.discard_process(name)
 
 
 def replace_every_host(cluster, generator):
