@@ -16,6 +16,7 @@ from pullpush.config import Config, RunSettings
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.launcher.deploy.bundles import list_server_credentials
 from pullpush.launcher.etcd.gateway import EtcdGateway
+from pullpush.launcher.etcd.start_condition import check_replicas_reach, read_replica_view
 from pullpush.launcher.etcd.succession import read_member_views
 from pullpush.launcher.topology import create_server_process
 from pullpush.protocol import routes
@@ -160,26 +161,29 @@ def test_machine_that_the_peers_reach_holds_the_name(forwarded_cluster):
     cluster, forwarder = forwarded_cluster
     start_machine(cluster, "replica-0", NEW_HOST)
     wait_for_message(cluster, NEW_HOST, "another replica-0 answers replica-1, replica-2")
+    assert commit_round(cluster) == 2
+    assert "caught up" not in read_log(cluster, NEW_HOST)
     for host, other_host in ((NEW_HOST, OLD_HOST), (OLD_HOST, NEW_HOST)):
         refusal_count = read_log(cluster, other_host).count("another replica-0 answers")
         forwarder.select_host(host)
         wait_until(lambda: read_log(cluster, other_host).count("another replica-0 answers") > refusal_count)  # noqa: B023
         wait_for_status(cluster, "replica-0", lambda status: status.is_ready)
     cluster.processes["replica-1"].kill()
-    assert commit_round(cluster) == 2
+    assert commit_round(cluster) == 3
 
 
-@pytest.mark.parametrize("name", ["etcd-0", "coordinator-0"])
-def test_replica_reports_the_process_at_the_callers_address(cluster, name):
-    """A second machine that reaches itself under the name learns from this that the others do not."""
-    identity = Identity(cluster.config.servers[name].role, name)
-    instance_id = call_server(cluster.config, identity, "replica-1", routes.LOOK_UP_INSTANCE)
-    is_member = identity.role == "etcd"
-    assert instance_id == (
-        "running etcd" if is_member else call_server(cluster.config, identity, name, routes.INSTANCE_ID)
-    )
-    cluster.processes[name].kill()
-    assert call_server(cluster.config, identity, "replica-1", routes.LOOK_UP_INSTANCE) is None
+def test_second_machine_learns_that_the_replicas_reach_another(cluster):
+    """It may reach itself under that name, so its own lookups show nothing."""
+    config = cluster.config
+    member = config.servers["etcd-0"]
+    view = read_replica_view(config, member, is_outage=False)
+    with pytest.raises(UnavailableError, match="another etcd-0 answers replica-"):
+        wait_until(lambda: check_replicas_reach(config, member, "second machine", view))
+    identity = Identity("coordinator", "coordinator-0")
+    instance_id = wait_until(lambda: call_server(config, identity, "replica-1", routes.LOOK_UP_INSTANCE))
+    assert instance_id == call_server(config, identity, identity.name, routes.INSTANCE_ID)
+    cluster.processes[identity.name].kill()
+    assert call_server(config, identity, "replica-1", routes.LOOK_UP_INSTANCE) is None
 
 
 def test_voter_knows_each_announced_removal_without_a_quorum(cluster):

@@ -17,6 +17,8 @@ class NameClaimant:
         self._service = service
         self._instance_id = serve_instance_id(service)
         self._pending_claim: NameClaim | None = None
+        self.problem: str | None = None
+        """The error of the last `obtain_claim`, or None if it had none."""
         serve_instance_lookup(service)
 
     async def obtain_claim(self, view: ReplicaView, *, is_resumed: bool) -> NameClaim | None:
@@ -25,6 +27,15 @@ class NameClaimant:
         So `view` has each write that those replicas acknowledged beside an earlier holder of the name. Raises
         UnavailableError if too few replicas answer, unless `is_resumed`, or if one of them reaches another machine.
         """
+        try:
+            claim = await self._announce_claim(view, is_resumed)
+        except UnavailableError as error:
+            self.problem = str(error)
+            raise
+        self.problem = None
+        return claim
+
+    async def _announce_claim(self, view: ReplicaView, is_resumed: bool) -> NameClaim | None:
         service, known_servers = self._service, self._service.transport.known_servers
         if not (is_resumed or can_confirm_claim(view, service.name)):
             raise UnavailableError(describe_wait(view))

@@ -69,7 +69,8 @@ class Readiness:
         min_move_count = int(_has_uncounted_move(service.config, view))
         if missing_proof := find_missing_proof(view, witness_head, min_move_count):
             raise UnavailableError(missing_proof)
-        self._state.problem = "starting"
+        if self._claimant.problem is None:  # Otherwise each pass would hide that problem, and log it again.
+            self._state.problem = "starting"
         if not view.has_majority():
             if not self._has_waited_for_added_replicas(view):
                 return False

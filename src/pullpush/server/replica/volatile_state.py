@@ -21,9 +21,9 @@ class VolatileState(msgspec.Struct, frozen=True):
 
     log_id: LogId
     register: RegisterState
-    claim: NameClaim | None
+    claim: NameClaim | None = None
     """This machine's claim to the replica's name. Unlike a file on a disk, it is never copied to another machine."""
-    known_claims: tuple[NameClaim, ...]
+    known_claims: tuple[NameClaim, ...] = ()
 
 
 class VolatileStateFile:
