@@ -78,6 +78,21 @@ def test_output_layer_with_fewer_classes_comes_from_the_script(tmp_path, state, 
     assert "Loaded 33 of 63" in report and f"2.weight [6, 4]: from the script, because the file {cause}" in report
 
 
+def test_missing_counter_is_not_that_of_the_scripts_trial_batch(tmp_path):
+    """WRONG-1124"""
+    state, model = create_model(6).state_dict(), create_model(6)
+    del state["1.num_batches_tracked"]
+    model(torch.randn(2, 3))
+    assert fit_content(tmp_path, state, model).tensors["1.num_batches_tracked"] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-1125: nothing says which tables have one row per class")
+def test_inner_table_of_another_length_is_refused(tmp_path):
+    stored, model = (nn.Sequential(nn.Embedding(row_count, 4), nn.Linear(4, 6)) for row_count in (16, 8))
+    with pytest.raises(ConfigError):
+        fit_content(tmp_path, stored.state_dict(), model)
+
+
 @pytest.mark.parametrize(
     ("content", "message"),
     [

@@ -2,7 +2,7 @@
 
 import pytest
 import torch
-from torch.utils.data import ConcatDataset, DataLoader, Subset, TensorDataset
+from torch.utils.data import ConcatDataset, DataLoader, Dataset, StackDataset, Subset, TensorDataset
 
 from harness.torch_training import create_classifier, create_samples, run_workers, start_cluster, take_step
 from pullpush import ConfigError, Worker
@@ -72,3 +72,13 @@ def test_parts_that_number_their_classes_differently_are_refused():
     parts = [create_dataset(classes=NAMES), create_dataset(classes=NAMES[1:])]
     with pytest.raises(ConfigError, match="label index 0 is the class 'ant' in one part of the dataset and 'bee'"):
         find_class_labels(DataLoader(ConcatDataset(parts)))
+
+
+def test_names_are_found_behind_any_wrapper_that_has_none():
+    """WRONG-1063"""
+    wrapper = Dataset()
+    wrapper.parent, wrapper.parts = wrapper, {"train": Subset(create_dataset(classes=NAMES), [0])}
+    assert find_class_labels(DataLoader(wrapper)) == list(enumerate(NAMES))
+    assert find_class_labels(StackDataset(create_dataset(), create_dataset(classes=NAMES))) == list(enumerate(NAMES))
+    wrapper.classes = ["animal"]
+    assert find_class_labels(DataLoader(wrapper)) == [(0, "animal")]

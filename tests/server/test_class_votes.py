@@ -69,3 +69,8 @@ def test_largest_list_fits_a_report_and_any_file_name_is_text():
     report = WorkerReport("classes", 0, classes=ClassList.from_entries([(0, "\udcff\n"), *entries]))
     assert len(encoded := msgspec.msgpack.encode(report)) <= MAX_CLASS_LIST_BYTES
     assert msgspec.msgpack.decode(encoded, type=WorkerReport) == report
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-1063: a hostile worker that contradicts an honest one sends these lists")
+def test_two_holders_that_exchange_their_classes_are_stopped():
+    assert judge_lists(["ab", "ab", "abcd", "abdc"], byzantine_count=1)

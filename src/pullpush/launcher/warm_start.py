@@ -15,6 +15,8 @@ from pullpush.launcher.checkpoint import Checkpoint
 from pullpush.protocol.layout import Array, TensorSpec, remove_compile_prefixes
 from pullpush.storage.model_file import conform_tensors
 
+_COUNTER_NAME = "num_batches_tracked"
+
 
 class WarmStart(NamedTuple):
     """The model of round 0, and a description of where its values came from."""
@@ -42,6 +44,10 @@ def fit_checkpoint(checkpoint: Checkpoint, specs: Sequence[TensorSpec], defaults
             origin = (
                 f"rows 0 to {row_count - 1} from the file, and the other {len(default) - row_count} from the script"
             )
+        elif spec.name.endswith(
+            _COUNTER_NAME
+        ):  # The script's count of a trial batch would mark the layer as untrained.
+            values[spec.name], origin = np.zeros_like(default), "zero, because the file lacks it"
         else:
             cause = f"has {len(values[spec.name])} rows" if spec.name in values else "lacks it"
             values[spec.name], origin = default, f"from the script, because the file {cause}"
@@ -62,7 +68,7 @@ def _plan_fills(values: Mapping[str, Array], specs: Sequence[TensorSpec]) -> dic
         layer, _, leaf_name = spec.name.rpartition(".")
         if (array := values.get(spec.name)) is None:
             # Old checkpoints of BatchNorm layers lack the counter.
-            is_optional = (layer and layer == output_layer) or leaf_name == "num_batches_tracked"
+            is_optional = (layer and layer == output_layer) or leaf_name == _COUNTER_NAME
             if is_optional and (spec.tied_to or spec.name) not in stored_owners:
                 fills[spec] = 0
         elif array.shape != spec.shape and array.ndim == len(spec.shape) and array.shape[1:] == spec.shape[1:]:

@@ -7,19 +7,27 @@ least half of the workers with that class or index, contradict it. Lists of over
 
 from collections.abc import Iterable, Iterator, Mapping
 
-from torch.utils.data import ChainDataset, ConcatDataset, DataLoader, Subset
+from torch.utils.data import DataLoader, Dataset
 
 from pullpush.errors import ConfigError
+from pullpush.worker.torch.loader_contents import list_values
 
 
-def _list_datasets(source: object) -> Iterator[object]:
-    if hasattr(source, "class_to_idx") or hasattr(source, "classes"):
-        yield source
-    elif isinstance(source, DataLoader | Subset):
-        yield from _list_datasets(source.dataset)
-    elif isinstance(source, ConcatDataset | ChainDataset):
-        for dataset in source.datasets:
-            yield from _list_datasets(dataset)
+def _has_classes(source: object) -> bool:
+    return hasattr(source, "class_to_idx") or hasattr(source, "classes")
+
+
+def _list_datasets(loader: object) -> Iterator[object]:
+    """Yields the outermost datasets that name their classes. A wrapper with names of its own may have mapped them."""
+    pending, visited_ids = [loader], set()
+    for source in pending:
+        if id(source) in visited_ids:
+            continue
+        visited_ids.add(id(source))
+        if _has_classes(source):
+            yield source
+        else:
+            pending += [value for value in list_values(source) if isinstance(value, Dataset | DataLoader)]
 
 
 def _read_labels(dataset: object) -> Iterator[tuple[int, str]]:

@@ -27,7 +27,7 @@ class OwnGenerators:
 
         Generators that shared an index keep sharing one, so a validation that draws from them changes no batch.
         """
-        generators = {id(value): value for owner in owners for value in _list_values(owner) if _is_generator(value)}
+        generators = {id(value): value for owner in owners for value in list_values(owner) if _is_generator(value)}
         previous_indices = {id(generator): index for generator, index in self.members}
         first_indices: dict[bytes | int, int] = {}
         self.members = []
@@ -55,7 +55,7 @@ class LoaderSettings:
         loader = self._loader
         roots = [getattr(loader, name, None) for name in ("collate_fn", "worker_init_fn", "num_workers")]
         owners = list_nested_owners([getattr(loader, "dataset", loader), *roots])
-        return owners + [value for owner in owners for value in _list_values(owner)]
+        return owners + [value for owner in owners for value in list_values(owner)]
 
 
 def list_nested_owners(roots: Iterable[object]) -> list[object]:
@@ -63,14 +63,14 @@ def list_nested_owners(roots: Iterable[object]) -> list[object]:
     owners = list(roots)
     known_ids = set(map(id, owners))
     for owner in owners:
-        for value in _list_values(owner):
+        for value in list_values(owner):
             if _is_owner(value) and id(value) not in known_ids:
                 known_ids.add(id(value))
                 owners.append(value)
     return owners
 
 
-def _list_values(owner: object) -> Iterator[object]:
+def list_values(owner: object) -> Iterator[object]:
     """Yields the attributes of `owner`, with each list or dict of transforms or generators replaced by its members."""
     if isinstance(owner, partial):
         yield from (owner.func, *owner.args, *owner.keywords.values())
