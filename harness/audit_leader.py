@@ -24,7 +24,7 @@ REPLAY_SECONDS = 1.5
 
 
 class SimulatedLeader:
-    """`get_state_seconds(auditor, worker)` returns the duration of a transfer, or None if it never ends."""
+    """`get_state_seconds(auditor, worker)` returns the duration of a transfer, or None while there is none."""
 
     def __init__(self, sites, seed, auditor_count=2, get_state_seconds=lambda auditor, worker: 0.1):
         self.sites = sites
@@ -35,6 +35,7 @@ class SimulatedLeader:
         self.roster = Roster(listed_hosts=tuple(f"worker-{index}" for index in range(len(sites))), auditors=auditors)
         self.get_state_seconds = get_state_seconds
         self.mismatching_workers = set()
+        self.stopped_auditors = set()
         self.now = 0.0
         self.events = []
         self.weightless_rounds = defaultdict(list)
@@ -88,12 +89,19 @@ class SimulatedLeader:
         for _ in range(2):
             for name in self._tasks:
                 self.now += 0.5 / len(self._tasks)
-                self._run_auditor(name)
+                if name in self.stopped_auditors:
+                    self._tasks[name].clear()
+                else:
+                    self._run_auditor(name)
 
     def _run_auditor(self, name):
         dispatcher, tasks, awaited_ids = self.dispatcher, self._tasks[name], []
         for audit_id, (task, started_at, state_seconds) in list(tasks.items()):
-            seconds, is_timeout = self.now - started_at, state_seconds > STATE_TIMEOUT_SECONDS
+            seconds = self.now - started_at
+            if state_seconds == np.inf:  # The worker keeps trying.
+                state_seconds = seconds + (self.get_state_seconds(name, task.worker) or np.inf)
+                tasks[audit_id] = task, started_at, state_seconds
+            is_timeout = state_seconds > STATE_TIMEOUT_SECONDS
             if seconds >= (STATE_TIMEOUT_SECONDS if is_timeout else state_seconds + REPLAY_SECONDS):
                 del tasks[audit_id]
                 if audit_id in dispatcher.pool.assigned:

@@ -240,6 +240,18 @@ def test_run_is_degraded_after_50_rounds_without_an_auditor_and_the_final_round_
         assert auditor.poll() is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1042: the final commit ends all audits")
+def test_final_model_has_only_contributions_that_an_audit_could_cover(tmp_path):
+    with start_mock_fleet(tmp_path, worker_count=3, rounds=3) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(2)
+        fleet.send_contributions()
+        while not fleet.client.get_head().commit.is_final:
+            if task := auditor.poll():
+                auditor.report(task)
+        assert fleet.get_status().audits.verified_rounds == [3, 3, 3]
+
+
 def test_worker_waits_for_its_auditor_in_one_request(tmp_path):
     with start_mock_fleet(tmp_path, has_polled=False) as fleet, ThreadPoolExecutor() as executor:
         waiting = executor.submit(fleet.call, Identity("worker", "0"), routes.AUDITORS_READY, None)

@@ -175,11 +175,12 @@ class AuditorPool:
             return outcome
         if auditor:
             auditor.missed_at = now
-        if audit.is_retry and not (report.is_timeout and states.is_link_at_fault(now)):
+        new_miss = Miss(audit.request, now, report.is_timeout)
+        if audit.is_retry and states.is_worker_at_fault(new_miss):
             return outcome
         if miss and not audit.is_retry:
             return Outcome.LOST
-        self.deferred[worker], states.misses[worker] = audit, Miss(audit.request, now, report.is_timeout)
+        self.deferred[worker], states.misses[worker] = audit, new_miss
         return None
 
     def pop_retry(self, name: str, is_readable: Mask, accused: Collection[int], now: float) -> AssignedAudit | None:

@@ -70,14 +70,14 @@ class AuditDispatcher:
         return workers
 
     def list_undecidable(self, now: float) -> list[int]:
-        """Returns the accused workers whose second replay no working auditor may run."""
+        """Returns the accused workers whose second replay no working auditor may run, or lacks its state."""
         workers = []
         for worker in self.list_accused():
             accusation = self.history.ledger.accusations.get(worker)
             accuser = (
                 accusation.auditor if accusation and self.pool.has_other_auditor(accusation.auditor, worker) else ""
             )
-            if not self.pool.find_working(now, excluded_name=accuser)[worker]:
+            if worker in self.pool.missing_states.misses or not self.pool.find_working(now, accuser)[worker]:
                 workers.append(worker)
         return workers
 

@@ -16,6 +16,8 @@ _WITNESS_SPEED_FACTOR = 3
 """A witness's state must have arrived this many times sooner than the missing one has been awaited. Transfers over one
 link differ in speed, so no exact test exists.
 """
+_RECONNECT_SECONDS = 3.0
+"""A worker that could not connect tries again within this time."""
 _MAX_ARRIVAL_COUNT = 256
 
 
@@ -94,9 +96,14 @@ class MissingStates:
         silent = self._find_silent(now)
         return answered if len(silent) > self._limit else answered | silent
 
-    def is_link_at_fault(self, now: float) -> bool:
-        """Returns whether more than f contributing workers leave requests unanswered, so that one of them is honest."""
-        return len(self._find_silent(now)) > self._limit
+    def is_worker_at_fault(self, miss: Miss) -> bool:
+        """Returns whether the `miss` of a retry counts.
+
+        The link can have failed again since `can_retry`. More than f silent workers include an honest one.
+        """
+        return not miss.is_timeout or (
+            self._was_overtaken(miss) and len(self._find_silent(miss.missed_at)) <= self._limit
+        )
 
     def find_unanswered(self) -> set[int]:
         """Returns the workers that contribute while a miss awaits its retry, whoever is at fault."""
@@ -107,14 +114,16 @@ class MissingStates:
         requests = (request for rows in self.awaited.values() for request in rows)
         overdue = (request for request in requests if self._sealed_counts[request.rule_id] >= OVERDUE_ROUND_COUNT)
         timeouts = (self.misses[worker] for worker in self.find_unanswered() if self.misses[worker].is_timeout)
-        return {
-            miss.request.worker
-            for miss in (*timeouts, *(Miss(request, now, is_timeout=True) for request in overdue))
-            if self._has_witness(miss, miss.request.auditor, miss.request.assigned_at)
-        }
+        misses = *timeouts, *(Miss(request, now, is_timeout=True) for request in overdue)
+        return {miss.request.worker for miss in misses if self._was_overtaken(miss)}
 
-    def _has_witness(self, miss: Miss, auditor: str, since: float) -> bool:
-        """Returns whether `auditor` has received a comparable state for an audit that was assigned after `since`.
+    def _was_overtaken(self, miss: Miss) -> bool:
+        """Returns whether a witness arrived while the request was open, and early enough for its worker to follow."""
+        request = miss.request
+        return self._has_witness(miss, request.auditor, request.assigned_at, miss.missed_at - _RECONNECT_SECONDS)
+
+    def _has_witness(self, miss: Miss, auditor: str, since: float, until: float = math.inf) -> bool:
+        """Returns whether `auditor` has received, by `until`, a comparable state that was requested after `since`.
 
         All workers of a site of at most f can be Byzantine, so a worker of any site is a witness for them.
         """
@@ -122,7 +131,7 @@ class MissingStates:
         needs_same_site = miss.is_timeout and site in self._large_sites
         waited_seconds = miss.missed_at - miss.request.assigned_at if miss.is_timeout else math.inf
         return any(
-            arrival.assigned_at > since
+            since < arrival.assigned_at <= until - arrival.seconds
             and _WITNESS_SPEED_FACTOR * arrival.seconds <= waited_seconds
             and (not needs_same_site or self._sites[arrival.worker] == site)
             for arrival in self._arrivals[auditor]
