@@ -65,7 +65,7 @@ class SimulatedLeader:
             worker: ReplayClaim(state_hash="", batch_count=1, is_reset=bool(must_reset[worker]), rate_sums=b"")
             for worker in workers
         }
-        withholding = dispatcher.pool.missing_states.find_withholding(self.now)
+        withholding = dispatcher.pool.find_withholding(self.now)
         weightless = select_weightless(state, number, claims, withholding, self.quorum)
         for worker in weightless:
             self.weightless_rounds[worker].append(number)

@@ -62,7 +62,7 @@ def test_worker_that_leaves_before_a_pick_is_suspended_only_if_its_last_round_is
         rounds.run_round()
     rounds.run_round(shifts={ABSENT_WORKER: last_shift})
     verdicts = rounds.run_audit(workers == ABSENT_WORKER)
-    assert rounds.dispatcher.pool.uninformed_workers == {ABSENT_WORKER}
+    assert rounds.dispatcher.pool.unannounced_picks.keys() == {ABSENT_WORKER}
     for _ in range(100):
         rounds.run_round(absent=[ABSENT_WORKER])
         verdicts += rounds.run_audit(workers >= 0)

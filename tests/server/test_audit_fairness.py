@@ -6,12 +6,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.mock_audits import start_mock_fleet, wait_until
+from harness.mock_audits import TENSORS, start_mock_fleet, wait_until
 from pullpush.errors import RefusedError
 from pullpush.launcher.local import local_cluster
 from pullpush.protocol import routes
 from pullpush.protocol.audit import compute_environment_hash
 from pullpush.protocol.layout import MAX_TENSOR_COUNT
+from pullpush.worker.array_worker import ArrayWorker
+from pullpush.worker.audit import state_sender
+from pullpush.worker.committed_model import CommittedModel
 
 WRONG_CORRECTION = np.full(32, 1e9, np.float32).tobytes()
 
@@ -105,6 +108,42 @@ def test_worker_that_is_down_before_its_pick_is_audited_when_it_returns(tmp_path
         auditor.report(retry)
         assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
         assert list_failures(fleet) == []
+
+
+@pytest.mark.parametrize(("outcome", "expected"), [("match", []), ("missing_state", [(1, "suspended")])])
+def test_earlier_audit_ends_the_wait_for_a_stopped_worker_only_if_it_lacks_its_state(tmp_path, outcome, expected):
+    """WRONG-1111"""
+    with start_mock_fleet(tmp_path) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        earlier_task = auditor.take_task(1)
+        fleet.run_rounds()
+        stop_worker(fleet, 1)
+        auditor.report(auditor.take_task(1), "missing_state")
+        auditor.report(earlier_task, outcome)
+        run_audits_without_state(fleet, 1)
+        assert list_failures(fleet) == expected
+
+
+def test_returning_worker_sends_its_state_before_it_has_the_model(tmp_path, monkeypatch):
+    """WRONG-1112"""
+    requests = []
+
+    async def record_request(connection, store, request):
+        requests.append(request)
+
+    def load_head(*arguments, load_head=CommittedModel.load_head):
+        wait_until(lambda: requests)
+        load_head(*arguments)
+
+    monkeypatch.setattr(state_sender, "_send_state", record_request)
+    monkeypatch.setattr(CommittedModel, "load_head", load_head)
+    with start_mock_fleet(tmp_path) as fleet:
+        fleet.run_rounds(3)
+        stop_worker(fleet, 1)
+        task = fleet.auditors[0].take_task(1)
+        ArrayWorker(TENSORS, fleet.cluster.config.path, index=1, has_replay_claims=True).close()
+        assert requests[0].audit_id == task.audit_id
 
 
 def test_worker_cannot_postpone_an_audit_by_contributing_without_a_subscription(tmp_path):

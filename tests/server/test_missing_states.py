@@ -55,3 +55,13 @@ def test_worker_that_contributes_while_its_state_is_overdue_loses_its_weight_lon
     for worker in (0, 1):
         assert leader.weightless_rounds[worker][0] <= leader.first_request_rounds[worker] + 8
     assert {worker for worker, _ in leader.list_failures()} == {0, 1}
+
+
+def test_worker_whose_state_is_missing_has_weight_while_no_auditor_could_receive_it():
+    """WRONG-1113"""
+    leader = SimulatedLeader(SITES, 0, auditor_count=1, get_state_seconds=lambda _, worker: 0.1 if worker else None)
+    while not leader.dispatcher.pool.deferred:
+        leader.run_rounds(1)
+    leader.stopped_auditors.add("auditor-0")
+    leader.run_rounds(20)
+    assert leader.dispatcher.pool.deferred and leader.weightless_rounds[0][-1] <= leader.now - 5

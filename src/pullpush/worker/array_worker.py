@@ -346,16 +346,18 @@ class ArrayWorker:
         self._slicing = slicing = Slicing(reply.manifest)
         slicing.layout.check_specs(specs)
 
+        directory, run_id = select_worker_state_directory(self.config), reply.manifest.run_id
+        if self.algorithm.rule == "audited":  # A request for a state can time out during the model's download.
+            store = StateStore(directory / "states" / get_worker_name(self.index), run_id)
+            self.audit = AuditLink(self._thread, self._connection, store)
+
         self._consensus = ConsensusState(self.algorithm, slicing.layout.block_tensors)
         self._set_gain_factor(reply.membership)
         self._committed = CommittedModel(self._thread, self._connection, slicing, self._consensus, mark)
         self._committed.load_head(reply, tensors)
         self._set_arrays(RoundArrays(self._committed.state, self._consensus, self.algorithm))
 
-        directory, run_id = select_worker_state_directory(self.config), reply.manifest.run_id
-        if self.algorithm.rule == "audited":  # An auditor could not rebuild a correction that came from an 8-bit copy.
-            store = StateStore(directory / "states" / get_worker_name(self.index), run_id)
-            self.audit = AuditLink(self._thread, self._connection, store)
+        if self.audit:  # An auditor could not rebuild a correction that came from an 8-bit copy.
             return
         copies = CorrectionCopies(self._thread, self._connection) if self.algorithm.drift_gain else None
         self._correction_files = CorrectionFiles(directory / "corrections", run_id, self.index, self.correction, copies)

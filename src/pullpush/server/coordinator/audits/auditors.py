@@ -87,9 +87,9 @@ class AuditorPool:
         self.missing_states = MissingStates()
         self._cut_auditors: dict[int, str] = {}
         """By worker: the auditor at which its state timed out, although it then reached another."""
-        self.uninformed_workers: set[int] = set()
-        """Those that have neither been sent an order nor been sealed since a random pick. Such an absence cannot be a
-        reaction to the pick, so the retry waits for the worker: see journal/bugs/wrong-620-long-restart.md."""
+        self.unannounced_picks: dict[int, set[int]] = {}
+        """By worker: the rule ids of its random picks since it was last sent an order or sealed. Its absence cannot be
+        a reaction to such a pick, so the retry waits for the worker: see journal/bugs/wrong-620-long-restart.md."""
         self._auditors: dict[str, _Auditor] = {}
         self._failing_names: set[str] = set()
         """The auditors whose newest audit, in any incarnation, was lost or lacked its state."""
@@ -146,6 +146,18 @@ class AuditorPool:
         self.deferred = {worker: audit for worker, audit in self.deferred.items() if audit.rule_id in rule_ids}
         self.missing_states.remove_void_audits(rule_ids)
 
+    def mark_informed(self, workers: Iterable[int]) -> None:
+        """Records that `workers` may know of all their audits."""
+        for worker in workers:
+            self.unannounced_picks.pop(worker, None)
+
+    def find_withholding(self, now: float) -> set[int]:
+        """Returns the workers that have no weight until their state arrives. Each has a live auditor to send it to."""
+        if not (workers := self.missing_states.find_withholding(now)):
+            return workers
+        masks = [self.find_readable(name) for name in self.list_live(now)]
+        return {worker for worker in workers if any(mask[worker] for mask in masks)}
+
     def count_round(self, sealed_workers: Collection[int]) -> None:
         """Records a committed round."""
         audits = *self.assigned.values(), *self.deferred.values()
@@ -179,6 +191,8 @@ class AuditorPool:
         if audit.is_retry and states.is_worker_at_fault(new_miss):
             return outcome
         if miss and not audit.is_retry:
+            if audit.rule_id not in self.unannounced_picks.get(worker, ()):  # The worker may be evading this audit.
+                self.mark_informed([worker])
             return Outcome.LOST
         self.deferred[worker], states.misses[worker] = audit, new_miss
         return None
@@ -190,7 +204,7 @@ class AuditorPool:
         """
         has_other = self.find_working(now, excluded_name=name)
         for worker, audit in self.deferred.items():
-            is_ready = is_readable[worker] and worker not in self.uninformed_workers
+            is_ready = is_readable[worker] and audit.rule_id not in self.unannounced_picks.get(worker, ())
             prefers_other = audit.auditor.name == name and has_other[worker] and worker not in accused
             if is_ready and not prefers_other and self.missing_states.can_retry(worker, name):
                 return self.deferred.pop(worker)

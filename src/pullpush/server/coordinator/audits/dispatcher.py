@@ -8,7 +8,7 @@ import numpy as np
 
 from pullpush.algorithm.audit.corrections import measure_correction_error
 from pullpush.algorithm.audit.inputs import Mask
-from pullpush.algorithm.audit.picks import assign_audit, list_retained_rounds
+from pullpush.algorithm.audit.picks import assign_audit
 from pullpush.algorithm.audit.state import Status, copy_table, remove_audit
 from pullpush.algorithm.audit.verdicts import Finding, Outcome, ReplayResult, Verdict, apply_result, judge_result
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
@@ -113,7 +113,7 @@ class AuditDispatcher:
         standings = copy_table(state.standings, len(is_admitted))
         is_readable = pool.find_readable(name) & is_admitted
         needs_witness = self._exclude_accused(name, is_readable, is_paused=is_paused)
-        pool.uninformed_workers -= state.pins.keys()  # A worker can predict a pin, which would expire in its absence.
+        pool.mark_informed(state.pins)  # A worker can predict a pin, which would expire in its absence.
         accused = self.list_accused()
         if retry := pool.pop_retry(name, is_readable, accused, now):
             return pool.add_audit(name, retry.rule_id, retry.task, now, is_retry=True)
@@ -130,8 +130,8 @@ class AuditDispatcher:
             state, rule_id = assign_audit(state, mask, POLICY, self._secret)
             if rule_id is not None:
                 worker, rounds = state.running_audits[rule_id].worker, state.running_audits[rule_id].rounds
-                if worker not in list_retained_rounds(self.history.state):  # It may know of a pin or an earlier pick.
-                    pool.uninformed_workers.add(worker)
+                if worker not in self.history.state.pins:
+                    pool.unannounced_picks.setdefault(worker, set()).add(rule_id)
                 self.history = AuditHistory(state, self.history.ledger)
                 contributions = tuple(self.history.get_contribution(worker, number) for number in rounds)
                 task = AuditTask(

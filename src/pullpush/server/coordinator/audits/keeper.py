@@ -138,7 +138,7 @@ class AuditKeeper:
         term, roster = self._term, self._roster
         run, config = term.run, term.config
         self._is_sealed = True
-        self._dispatcher.pool.uninformed_workers -= contributions.keys()
+        self._dispatcher.pool.mark_informed(contributions)
         memberships = run.membership, term.membership
         return SealedAudits(
             history=self._dispatcher.history,
@@ -175,7 +175,7 @@ class AuditKeeper:
 
     def reveal_order(self, worker: int) -> AuditOrder:
         """Returns the order for a worker's announcement, and notes that the worker may now know of its audits."""
-        self._dispatcher.pool.uninformed_workers.discard(worker)
+        self._dispatcher.pool.mark_informed([worker])
         return self._orders.get(worker, _NO_ORDER)
 
     def list_environments(self, worker: int) -> tuple[ReplayEnvironment, ...]:
@@ -270,7 +270,7 @@ class AuditKeeper:
         claims = {worker: get_claim(contribution) for worker, contribution in contributions.items()}
         round_number = self._term.run.head.round + 1
         state = self._dispatcher.history.state
-        withholding = self._dispatcher.pool.missing_states.find_withholding(time.monotonic())
+        withholding = self._dispatcher.pool.find_withholding(time.monotonic())
         return select_weightless(state, round_number, claims, withholding, self._term.config.quorum)
 
     def _assign_task(self, name: str) -> AuditTask | None:
