@@ -121,14 +121,16 @@ def test_hosts_run_from_their_bundles_and_the_cluster_changes_during_the_run(ini
             wait_until(lambda: find_child(server, name) not in (None, child))  # noqa: B023 - called at once
 
         servers[2].kill()
-        text = cluster_file.read_text().replace("[run]", "[run]\nquorum = 4").replace("127.0.0.4", "127.0.0.5")
-        cluster_file.write_text(text + ADDED_WORKER)
+        cluster_file.write_text(text := cluster_file.read_text().replace("127.0.0.4", "127.0.0.5") + ADDED_WORKER)
         assert "127.0.0.4 is for a host that left" in run_pullpush("init", cluster_file).stderr
         for host in (*SERVER_HOSTS[:2], *WORKER_HOSTS):
             copy_bundle(host)
         stack.enter_context(start_pullpush("server", copy_bundle("127.0.0.5")))
         wait_until(lambda: not any(finding["topic"] == "reachability" for finding in read_errors(cluster_file)))
         workers.append(start_workers("gpu-d"))
+        # A quorum of 4 would pause the run, and so is refused, until the added worker has connected.
+        cluster_file.write_text(text.replace("[run]", "[run]\nquorum = 4"))
+        wait_until(lambda: subprocess.run([*PULLPUSH, "init", cluster_file], capture_output=True).returncode == 0)
         wait_until(lambda: '"quorum": 4' in run_pullpush("status", cluster_file, "--json").stdout)
         gate.touch()
         assert json.loads(run_pullpush("wait", cluster_file, "--json").stdout)["rounds"] == 4
