@@ -110,3 +110,13 @@ def test_clip_compares_unscaled_norms_and_ignores_overflows(is_sparse):
     assert clip.take_clipped_count() == 0
     assert clip_gradient(1000, 0.25) == pytest.approx(20)
     assert clip.take_clipped_count() == 1
+
+
+def test_zero_gradients_do_not_lower_the_limit_of_the_clip():
+    """WRONG-1105"""
+    parameter = nn.Parameter(torch.zeros(1))
+    clip = GradientClip(torch.optim.SGD([parameter], 1))
+    for value in [1.0, *[0.0] * 200, 1.0]:
+        parameter.grad = torch.tensor([value])
+        clip.clip_gradients()
+    assert parameter.grad == 1

@@ -208,7 +208,9 @@ def test_each_layer_adds_two_operators_to_a_step():
 def test_trained_layer_that_is_never_called_causes_no_read_in_each_step(monkeypatch):
     blocks, inputs = create_blocks(), torch.randn(8, 3, 4, 4)
     read_moments, reads = BatchAverages.read_moments, []
-    monkeypatch.setattr(BatchAverages, "read_moments", lambda *values: reads.append(0) or read_moments(*values))
+    monkeypatch.setattr(
+        BatchAverages, "read_moments", lambda *values, **options: reads.append(0) or read_moments(*values, **options)
+    )
     with contextlib.closing(FleetBatchNorm(blocks, 100)) as batch_norm:
         batch_norm.begin_round(create_round(2, 100), 0.1)
         for step_count in range(1, 101):

@@ -153,3 +153,19 @@ def test_worker_measures_each_round_on_the_committed_model(tmp_path, has_closure
         for batch in worker.iterate(batches):
             optimizers[1].step(compute_gradients) if has_closure else take_step(models[1], optimizers[1], batch)
     torch.testing.assert_close(models[1].state_dict(), models[0].state_dict(), rtol=0, atol=1e-4)
+
+
+def test_values_that_a_model_caches_in_evaluation_mode_are_dropped():
+    """WRONG-1102"""
+
+    class CachingLinear(nn.Linear):
+        def __init__(self):
+            super().__init__(4, 4)
+            self.cache, self.last_shape = {}, None
+
+        def forward(self, inputs):
+            self.last_shape = inputs.shape
+            return super().forward(inputs) + self.cache.setdefault("bias", self.bias.clone())
+
+    Preconditioner(model := CachingLinear(), (4,))
+    assert (model.cache, model.last_shape, model.training) == ({}, None, True)

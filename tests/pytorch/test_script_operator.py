@@ -10,7 +10,7 @@ import torch
 from pullpush.worker.torch.batch_norm_calls import redirect_calls
 
 def run_model(model):
-    with redirect_calls(model, {model: lambda inputs, gain, bias: inputs + 1}):
+    with redirect_calls(model, {model: lambda inputs, *_: inputs + 1}):
         return model(torch.zeros(3, 2)).mean().item()
 
 models = [torch.jit.script(torch.nn.BatchNorm1d(2)) for _ in range(2)]

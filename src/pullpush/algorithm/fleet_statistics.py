@@ -41,8 +41,6 @@ class ChannelRoles:
 
     is_data: Mask
     """The channels that are features of the data itself."""
-    is_frozen: Mask
-    """The channels whose buffers must not change. They are normalized by the committed statistics alone."""
     first_channel: int = 0
     """The index of a channel of the layer that runs first."""
 
@@ -65,7 +63,7 @@ class FleetStatistics:
         self.channels = ChannelMap(channel_counts, epsilons)
         count = self.channels.total_count
         self.history = RoundHistory()
-        self.roles = ChannelRoles(np.zeros(count, np.bool_), np.zeros(count, np.bool_))
+        self.roles = ChannelRoles(np.zeros(count, np.bool_))
         self.rate_factor = RateFactor()
         self.mean_limits = MeanLimits(np.zeros(count), np.zeros(count), np.full(count, np.inf))
         self.measurement = Measurement.create(count, local_steps)
@@ -240,7 +238,6 @@ class FleetStatistics:
         weights[self._is_untrained | (self.history.number < self.history.fallback_end)] = 1
         weights[self.lacks_offsets] = 0
         weights[self._is_sparse] = 1
-        weights[self.roles.is_frozen] = 0
         return weights
 
     def _convert_to_buffers(self, own: Doubles, offsets: Doubles, weights: Doubles) -> Doubles:

@@ -59,9 +59,9 @@ class _LayerHistory:
 
 
 class FleetBatchNorm:
-    """Applies `FleetStatistics` to a model's layers, from the first `begin_round` until `close`.
+    """Applies `FleetStatistics` to a model's layers, from each `begin_round` until the next `close`.
 
-    A layer in evaluation mode is not affected, and its buffers are not changed while it stays in that mode. A trained
+    A call in evaluation mode is not affected. Neither it nor a call with `momentum=0` changes the buffers. A trained
     layer without offsets is first calibrated: its steps count toward the round, but are undone. If the run has never
     trained that layer, the round is a calibration round, and contributes the measurement instead of an update.
     """
@@ -112,7 +112,6 @@ class FleetBatchNorm:
         self._calibration.moments[:] = np.nan
         if self._calibration.step_count == 0:
             layers.averages.reset()
-        self._update_frozen_layers()
         self._load_coefficients()
 
     def review_batch(self, step_count: int, has_stepped: bool = True, ranks: Ranks | None = None) -> bool:
@@ -122,8 +121,6 @@ class FleetBatchNorm:
         """
         progress = self._progress
         self.layers.finish_batch(is_decaying=not self.may_undo_steps, ranks=ranks)
-        if self._update_frozen_layers():
-            self._load_coefficients()
         progress.skipped_batch_count = 0 if has_stepped else progress.skipped_batch_count + 1
         is_stalled = progress.skipped_batch_count == MAX_SKIPPED_BATCH_COUNT and self._is_pretrained_layer_called()
         if progress.phase == "starting" and (has_stepped or is_stalled):
@@ -141,9 +138,8 @@ class FleetBatchNorm:
             self._load_coefficients()
 
     def list_called_layers(self) -> list[nn.Module]:
-        """Returns the layers that have normalized a batch with the fleet's statistics in this round."""
-        is_called = np.isfinite(self.layers.read_layer_values("call_index"))
-        return [layer for layer, flag in zip(self.layers.modules, is_called, strict=True) if flag]
+        """Returns the layers that have measured a batch for the fleet's statistics in this round."""
+        return [layer for layer, flag in zip(self.layers.modules, self._find_called_layers(), strict=True) if flag]
 
     def finish_round(self, step_count: int, significance: float = 1.0) -> BatchNormReport:
         """Sets the buffers to this worker's contribution. `significance` is from `ParameterChange`."""
@@ -215,20 +211,11 @@ class FleetBatchNorm:
     def _list_biases(self) -> list[Tensor | None]:
         return [getattr(layer, "bias", None) for layer in self.layers.modules]
 
-    def _update_frozen_layers(self) -> bool:
-        """Updates the mask of frozen channels, and returns whether it has changed."""
-        roles = self.statistics.roles
-        previous, roles.is_frozen = (
-            roles.is_frozen,
-            self.layers.find_frozen_layers()[self.layers.channels.layer_indices],
-        )
-        return not np.array_equal(previous, roles.is_frozen)
-
     def _find_layers_without_offsets(self) -> Mask:
-        return self.layers.channels.find_layers(self.statistics.lacks_offsets & ~self.statistics.roles.is_frozen)
+        return self.layers.channels.find_layers(self.statistics.lacks_offsets)
 
     def _find_called_layers(self) -> Mask:
-        return np.isfinite(self.layers.read_layer_values("call_index")) & ~self.layers.find_frozen_layers()
+        return np.isfinite(self.layers.read_layer_values("call_index"))
 
     def _is_pretrained_layer_called(self) -> bool:
         is_candidate = self._progress.is_pretrained & self._find_layers_without_offsets()
@@ -247,7 +234,8 @@ class FleetBatchNorm:
         progress.next_record_step_count = self.statistics.window
         self._calibration.step_count = 0
         if (progress.is_unmeasured & ~progress.is_pretrained).any():  # Only this batch has seen the committed weights.
-            self._sample_first_layer(self._read_moments(accepts_outliers=True)[0], ~progress.is_pretrained)
+            moments, _ = self.layers.averages.read_moments(accepts_outliers=True)
+            self._sample_first_layer(moments, ~progress.is_pretrained)
 
     def _continue_calibration(self, step_count: int, is_stalled: bool) -> None:
         progress, calibration = self._progress, self._calibration
@@ -262,7 +250,7 @@ class FleetBatchNorm:
 
     def _finish_calibration(self) -> None:
         progress = self._progress
-        moments, _ = self._read_moments(accepts_outliers=True)
+        moments, _ = self.layers.averages.read_moments(accepts_outliers=True)
         self._sample_first_layer(moments, progress.is_pretrained)
         self.statistics.calibrate(moments)
         self._calibration.step_count = 0
@@ -290,20 +278,16 @@ class FleetBatchNorm:
         is_waiting = self._find_layers_without_offsets() & [layer.training for layer in self.layers.modules]
         if not (is_waiting & self.layers.averages.may_have_call).any():
             return False
-        call_counts = np.array([part[0] for part in self.layers.channels.split_layers(self._read_moments()[1])])
+        _, channel_call_counts = self.layers.averages.read_moments()
+        call_counts = np.array([part[0] for part in self.layers.channels.split_layers(channel_call_counts)])
         value_counts = (call_counts * self.layers.read_value_counts())[is_waiting & (call_counts > 0)]
         return bool(len(value_counts) and value_counts.min() >= MIN_WINDOW_VALUE_COUNT)
-
-    def _read_moments(self, accepts_outliers: bool = False) -> tuple[Doubles, Doubles]:
-        moments, call_counts = self.layers.averages.read_moments(accepts_outliers)
-        is_frozen = self.statistics.roles.is_frozen
-        return np.where(is_frozen, np.nan, moments), call_counts * ~is_frozen
 
     def _record(self, step_count: int) -> Mask:
         """Records the current moments, and returns the mask of the channels that were measured in this round."""
         statistics = self.statistics
         self._update_data_channels()
-        moments, call_counts = self._read_moments()
+        moments, call_counts = self.layers.averages.read_moments()
         self._sample_first_layer(moments, self._progress.is_pretrained & self._find_layers_without_offsets())
         statistics.record(step_count, moments * (1 - (1 - statistics.averaging_rate) ** call_counts), call_counts)
         return call_counts > 0

@@ -14,15 +14,15 @@ from torch.nn.modules.batchnorm import _BatchNorm
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.instances import find_instances
 
-Handler = Callable[[Tensor, Tensor | None, Tensor | None], Tensor]
-"""Computes a layer's output from the input, the gain and the bias."""
+Handler = Callable[[Tensor, Tensor | None, Tensor | None, bool], Tensor]
+"""Computes a layer's output from the input, the gain, the bias, and whether the call's `momentum` is other than 0."""
 
 REDIRECTION_ADVICE = (
     "so it cannot use the fleet's statistics; use the original module, torch.jit.script or torch.compile, or set "
     'algorithm.batch_norm = "local"'
 )
 _ALIAS_ATTRIBUTE = "_running_mean_alias"
-_FUNCTION_ARGUMENTS = "input", "running_mean", "running_var", "weight", "bias", "training"
+_FUNCTION_ARGUMENTS = "input", "running_mean", "running_var", "weight", "bias", "training", "momentum"
 # Positions among the arguments of aten::batch_norm
 _MEAN_ARGUMENT = 3
 _MODE_ARGUMENT = 5
@@ -130,7 +130,8 @@ class _RunningMean(Tensor):
             call = dict(zip(_FUNCTION_ARGUMENTS, arguments))  # noqa: B905 (older releases compile any `strict` as True)
             call.update(keywords)
             if call.get("training"):
-                return call["running_mean"].handler(call["input"], call.get("weight"), call.get("bias"))
+                is_measured = call.get("momentum") != 0
+                return call["running_mean"].handler(call["input"], call.get("weight"), call.get("bias"), is_measured)
         elif not torch.compiler.is_compiling() and function not in (Tensor.__getitem__, Tensor.narrow):
             for argument in arguments:
                 if isinstance(argument, cls):
@@ -150,7 +151,7 @@ def _call_layer(layer: Any, *arguments: Any, **keywords: Any) -> Any:
     layer._check_input_dim(*arguments)
     if (batch_count := layer._buffers.get("num_batches_tracked")) is not None:
         batch_count.add_(1)
-    return vars(layer)[_ALIAS_ATTRIBUTE].handler(*arguments, layer.weight, layer.bias)
+    return vars(layer)[_ALIAS_ATTRIBUTE].handler(*arguments, layer.weight, layer.bias, layer.momentum != 0)
 
 
 @cache
@@ -193,9 +194,9 @@ def _list_scripted_modes(module: nn.Module) -> list[bool | None]:
 def _normalize_in_script(
     inputs: Tensor, gain: Tensor | None, bias: Tensor | None, mean: Tensor | None, variance: Tensor | None, *rest: Any
 ) -> Tensor:
-    is_training = rest[0]
+    is_training, momentum = rest[:2]
     if is_training and mean in _script_handlers:
-        return _script_handlers[mean](inputs, gain, bias)
+        return _script_handlers[mean](inputs, gain, bias, momentum != 0)
     return torch.batch_norm(inputs, gain, bias, mean, variance, *rest)
 
 

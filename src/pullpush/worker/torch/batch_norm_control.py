@@ -67,6 +67,9 @@ class BatchNormControl:
             self._fleet.begin_round(current, self._get_learning_rates())
             self._parameter_change = ParameterChange(self._model)
             self._take_clipped_count()
+
+    def watch_buffers(self) -> None:
+        """Call after `begin_round`, once nothing but a forward pass can change the buffers."""
         if self._config.algorithm.batch_norm == "fleet":
             self._bypass_detector = BypassDetector(self._model)
 
@@ -148,7 +151,7 @@ class BatchNormControl:
             clip.average_norm.fill_(norm)
 
     def close(self) -> None:
-        """Restores the layers' original behavior. It is idempotent."""
+        """Restores the layers' original behavior until the next `begin_round`. It is idempotent."""
         if self._fleet:
             self._fleet.close()
 

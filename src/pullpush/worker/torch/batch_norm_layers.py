@@ -22,7 +22,7 @@ MIN_TRACKED_BATCH_COUNT = 20
 
 
 class RedirectedLayers:
-    """The BatchNorm layers in order of registration, redirected from the first `redirect` until `close`."""
+    """The BatchNorm layers in order of registration, redirected from each `redirect` until the next `close`."""
 
     def __init__(self, model: nn.Module) -> None:
         self._model = model
@@ -31,7 +31,9 @@ class RedirectedLayers:
         self.channels = ChannelMap([len(layer.running_mean) for layer in self.modules], self.epsilons)
         self.may_normalize_data = _is_first_module_batch_norm(model)
         self._redirection = ExitStack()
-        self._redirected_ids: list[int] = []
+        self._is_redirected = False
+        self._means: list[Tensor] = []
+        """The running means for which `normalizers` were created."""
         self.normalizers = self._create_normalizers()
         self.averages = BatchAverages(self.channels, self.normalizers)
         self._join: LayerJoin | None = None
@@ -41,25 +43,29 @@ class RedirectedLayers:
         modules: list[Any] = list(filter(is_batch_norm, self._model.modules()))
         if modules != self.modules and [len(layer.running_var) for layer in modules] == self.channels.counts:
             self.close()  # `convert_sync_batchnorm` has given the new layers the aliases as their buffers.
-            self.modules = modules
-        ids = [id(mean) for mean, _ in self.get_buffers()]
-        if ids == self._redirected_ids:
-            return
-        self.close()
-        self._redirected_ids = ids
+            self.modules, self._means = modules, []
+        means = [mean for mean, _ in self.get_buffers()]
+        if list(map(id, means)) != list(map(id, self._means)):
+            self.close()
+            self._means = means
+            self._replace_normalizers()
+        if not self._is_redirected:
+            handlers = {layer: part.normalize for layer, part in zip(self.modules, self.normalizers, strict=True)}
+            self._redirection.enter_context(redirect_calls(self._model, handlers))
+            self._is_redirected = True
+
+    def close(self) -> None:
+        """Restores the layers' original behavior. The normalizers keep their state for the next `redirect`."""
+        self._redirection.close()
+        self._is_redirected = False
+
+    def _replace_normalizers(self) -> None:
         previous, value_counts = self.averages, self.read_value_counts()
         self.normalizers = self._create_normalizers()
         self.averages = BatchAverages(self.channels, self.normalizers)
         self.averages.load_history(previous.recent_moments, previous.sums)
         self.load_value_counts(value_counts)
         self._join = _join_layers(self.normalizers)
-        handlers = {layer: part.normalize for layer, part in zip(self.modules, self.normalizers, strict=True)}
-        self._redirection.enter_context(redirect_calls(self._model, handlers))
-
-    def close(self) -> None:
-        """Restores the layers' original behavior."""
-        self._redirection.close()
-        self._redirected_ids = []
 
     def get_buffers(self) -> list[list[Tensor]]:
         """Returns each layer's running mean and variance."""
@@ -102,10 +108,6 @@ class RedirectedLayers:
         """Call after each optimizer step, which may write through `data` and so change no tensor's version."""
         if self._join:
             self._join.end_pass()
-
-    def find_frozen_layers(self) -> Mask:
-        """Returns the layers with `momentum=0`."""
-        return np.array([getattr(layer, "momentum", None) == 0 for layer in self.modules])
 
     def find_barely_trained_layers(self) -> Mask:
         """Returns the layers that have tracked some batches, but too few for their buffers to be a measurement."""

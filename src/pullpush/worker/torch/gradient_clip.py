@@ -20,7 +20,7 @@ class GradientClip:
     def __init__(self, optimizer: torch.optim.Optimizer) -> None:
         self._optimizer = optimizer
         self.average_norm = torch.zeros((), dtype=torch.float32, device="cpu")
-        """The running average of the norm; zero until the first finite, nonzero gradient."""
+        """The running average of the finite, nonzero norms; zero until the first. A masked loss often gives zero."""
         self._clipped_count = self.average_norm.clone()
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
@@ -48,7 +48,7 @@ class GradientClip:
                 torch._foreach_mul_(group, factor.to(group_device))
         is_finite = norm.isfinite()
         updated = average.lerp(norm.minimum(limit), _AVERAGING_RATE).where(average > 0, norm)
-        self.average_norm = updated.where(is_finite, average)
+        self.average_norm = updated.where(is_finite & (norm > 0), average)
         self._clipped_count = self._clipped_count.to(device) + (is_clipped & is_finite)
 
     def take_clipped_count(self) -> int:

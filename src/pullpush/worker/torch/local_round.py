@@ -24,11 +24,13 @@ from pullpush.worker.torch.initial_state import InitialState
 from pullpush.worker.torch.input_digests import compute_batch_digest
 from pullpush.worker.torch.model_checks import check_ownership
 from pullpush.worker.torch.model_transfer import ModelTransfer
+from pullpush.worker.torch.module_changes import ModuleChanges
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
 from pullpush.worker.torch.preconditioner import Preconditioner
 from pullpush.worker.torch.ranks import RankStates
 from pullpush.worker.torch.schedule_group import ScheduleGroup
 from pullpush.worker.torch.step_hooks import StepHooks
+from pullpush.worker.torch.tensors import convert_to_tensor
 
 
 @dataclass(frozen=True)
@@ -77,6 +79,8 @@ class LocalRound:
         self._divergence = DivergenceMonitor(transfer.model, optimizer, arrays.committed.parameters, worker_index)
         self._steps = StepHooks(transfer.model, optimizer, arrays, schedule, batch_norm, self._rollback, preconditioner)
         self._preconditioner = preconditioner
+        self._changes = ModuleChanges(transfer.model, arrays.layout, is_audited=data.is_audited)
+        self._is_repeated_pause = False
         self._has_unreviewed_batch = False
         self._phase: Literal["begun", "paused", "running"] = "begun"
         self._initial_state = InitialState(self._get_state_holders(), self._rollback, self._divergence.scalers, data)
@@ -160,6 +164,8 @@ class LocalRound:
             self._transfer.model.zero_grad()  # A round that ended without a step has left its gradients.
         self._ranks.share_state(self._batch_norm)
         is_first_round = not self.has_begun
+        if current:
+            self._changes.begin_round(current.schedule_round)
         self._transfer.begin_round(current)
         self._steps.phase = "training" if current else "ended"
         self.round = current
@@ -182,12 +188,25 @@ class LocalRound:
         if is_first_round:
             self._rollback.save_round_start()
 
-    def pause(self) -> None:
-        """Call before a round's first batch. Until `needs_batch`, the module holds the committed model."""
+    def pause(self, *, is_repeated: bool = False) -> None:
+        """Call before a round's first batch. Until `needs_batch`, the module is a plain one with the committed model.
+
+        With `is_repeated`, the script will repeat code whose changes the commit already has, as after a restart.
+        """
         if self._phase == "begun":
-            self._phase = "paused"
+            self._phase, self._is_repeated_pause = "paused", is_repeated
             self._schedule.ignore_calls(True)
+            self._batch_norm.close()
             self._transfer.load_commit()
+            self._changes.apply()
+
+    def call_start_hook(self, hook: Callable[[Round, CarriedState], None], current: Round, state: CarriedState) -> None:
+        """Call before `begin`. Calls `hook` on a plain module, and records its changes of the module."""
+        self._batch_norm.close()
+        self._changes.begin_round(current.schedule_round)
+        previous_values = self._changes.copy_tensors()
+        hook(current, state)
+        self._changes.record(previous_values)
 
     def needs_batch(self, is_round_over: Callable[[int], bool]) -> bool:
         """Returns False once `is_round_over` accepts the step count. Otherwise the next step's rates are set."""
@@ -282,7 +301,7 @@ class LocalRound:
         if has_stepped and self._has_used_wrong_rate(current):
             self._undo_steps()
             self._rewind_schedule(current)
-            self._batch_norm.begin_round(current, self._schedule.get_peak_rates())
+            self._begin_batch_norm(current)
             return True
         divergence = self._divergence
         must_undo = self._batch_norm.review_batch(self.step_count, has_stepped, self._ranks)
@@ -299,6 +318,7 @@ class LocalRound:
         )
         if must_undo:
             self._undo_steps()
+            self._changes.apply()
         elif has_stepped:
             self._rollback.discard_round_start()
         if may_end and divergence.has_overflowed:
@@ -325,13 +345,23 @@ class LocalRound:
         """Starts the steps after the script's code at the top of an epoch, which may freeze layers."""
         if self._phase == "paused":
             self._schedule.ignore_calls(False)
+            if not self._is_repeated_pause:
+                self._changes.clear()
+                views = self._arrays.committed.views
+                self._changes.record({name: convert_to_tensor(array) for name, array in views.items()})
             self._load_start()
         self._phase = "running"
         self._modes = self._describe_modes() if self._data.is_audited else {}
         self._transfer.averages.begin_round()
-        self._batch_norm.begin_round(current, self._schedule.get_peak_rates())
+        self._begin_batch_norm(current)
         if self._batch_norm.may_undo_steps:
             self._rollback.save_round_start()
+
+    def _begin_batch_norm(self, current: Round) -> None:
+        """Reads the committed statistics, and only then applies the script's changes, which are one worker's."""
+        self._batch_norm.begin_round(current, self._schedule.get_peak_rates())
+        self._changes.apply()
+        self._batch_norm.watch_buffers()
 
     def _rewind_schedule(self, current: Round) -> None:
         self._steps.step_count = 0

@@ -39,6 +39,8 @@ class Normalizer:
         """The averages of the calls of `_normalize_plainly`. A compiler needs tensors that share no memory."""
         self.eager_averages = self.mean, self.variance
         """The averages of the eager calls. `BatchAverages` replaces them by views of one tensor for all layers."""
+        self.discarded_averages = self._zeros.clone(), self._zeros.clone()
+        """Receive the calls with `momentum=0`, and are never read. A rate of 0 would pass on NaN."""
         self.eager_batch_count = 0
         self.is_captured = False
         """Whether a CUDA graph may repeat a call, which changes no tensor's version."""
@@ -76,8 +78,8 @@ class Normalizer:
         self.call_index.fill_(torch.inf)
         self._has_call_index = False
 
-    def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
-        """Returns the layer's output, in place of `batch_norm`."""
+    def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None, is_measured: bool) -> Tensor:
+        """Returns the layer's output, in place of `batch_norm`. `is_measured` affects only the statistics."""
         has_own_affine = gain is self.own_affine[0] and bias is self.own_affine[1]
         if not has_own_affine:
             self.has_other_affine.fill_(1)
@@ -86,24 +88,26 @@ class Normalizer:
         # Under compilation, changing an attribute would cause a recompilation.
         is_compiling = torch.compiler.is_compiling()
         counts = inputs.numel() // self._channel_count, inputs.shape[0]
-        if is_compiling or counts[0] > self._largest_counts[0] or counts[1] > self._largest_counts[1]:
-            self._record_counts(*counts)
-        if is_compiling or not self._has_call_index:
-            self._record_call_index()
+        if is_measured:
+            if is_compiling or counts[0] > self._largest_counts[0] or counts[1] > self._largest_counts[1]:
+                self._record_counts(*counts)
+            if is_compiling or not self._has_call_index:
+                self._record_call_index()
         if self._is_input_candidate and inputs.requires_grad:
             self._record_hidden_channels(inputs)
         # A compiler fuses the plain form, which also has the error messages for a batch of one value and for `vmap`.
         if is_compiling or counts[0] <= 1 or inputs.device != self.mean.device or _is_transforming():
-            return self._normalize_plainly(inputs, gain, bias)
+            return self._normalize_plainly(inputs, gain, bias, is_measured)
         if inputs.is_cuda and torch.cuda.is_current_stream_capturing():  # A CUDA graph repeats no Python.
             self.is_captured = True
-            return self._normalize_plainly(inputs, gain, bias)
-        self.eager_batch_count += 1
+            return self._normalize_plainly(inputs, gain, bias, is_measured)
+        self.eager_batch_count += is_measured
+        averages = self.eager_averages if is_measured else self.discarded_averages
         join, index = self.join
         if join and join.is_usable and has_own_affine and gain.dtype == self.mean.dtype and torch.is_grad_enabled():
             joined, token = join.take_pass(index)
-            return _apply_normalization(inputs, token, None, (self, joined, index))
-        return _apply_normalization(inputs, gain, bias, (self, None, 0))
+            return _apply_normalization(inputs, token, None, (self, joined, index, averages))
+        return _apply_normalization(inputs, gain, bias, (self, None, 0, averages))
 
     def _record_counts(self, value_count: int, sample_count: int) -> None:
         if not torch.compiler.is_compiling():
@@ -123,17 +127,23 @@ class Normalizer:
             self._has_read_graph = True
         self.is_hidden.copy_(find_hidden_channels(inputs))
 
-    def _normalize_plainly(self, inputs: Tensor, gain: Tensor, bias: Tensor) -> Tensor:
+    def _normalize_plainly(self, inputs: Tensor, gain: Tensor, bias: Tensor, is_measured: bool) -> Tensor:
+        averages = (self.mean, self.variance) if is_measured else self.discarded_averages
         # A replica of `nn.DataParallel` on another device gets copies, so only the first device's statistics count.
-        tensors = gain, bias, self.mean, self.variance, self.batch_count, *self.coefficients
+        tensors = gain, bias, *averages, self.batch_count, *self.coefficients
         gain, bias, mean, variance, batch_count, batch_scale, input_scale, shift = (
             tensor.to(inputs.device) for tensor in tensors
         )
-        batch_count.add_(min(inputs.numel(), 1))  # An empty batch leaves the averages unchanged.
+        if is_measured:
+            batch_count.add_(min(inputs.numel(), 1))  # An empty batch leaves the averages unchanged.
         outputs = nn.functional.batch_norm(
             inputs, mean, variance, gain * batch_scale, gain * shift + bias, True, self.averaging_rate, self.epsilon
         )
         return outputs + inputs * _align_channels(gain * input_scale, inputs).to(inputs.dtype)
+
+
+_Source = tuple[Normalizer, JoinedPass | None, int, tuple[Tensor, Tensor]]
+"""A call's normalizer, its pass and its index in that, and the moving averages that it updates."""
 
 
 class _Normalization(torch.autograd.Function):
@@ -143,15 +153,13 @@ class _Normalization(torch.autograd.Function):
     """
 
     @staticmethod
-    def forward(
-        context: Any, inputs: Tensor, gain: Tensor, bias: Tensor, source: tuple[Normalizer, JoinedPass | None, int]
-    ) -> Tensor:
-        normalizer, joined, index = source
+    def forward(context: Any, inputs: Tensor, gain: Tensor, bias: Tensor, source: _Source) -> Tensor:
+        normalizer, joined, index, averages = source
         factors = joined.factors[index] if joined else Factors.from_affine(normalizer.coefficients, gain, bias)
         batch_scale, input_scale, shift = factors
         aligned_scale = _align_channels(input_scale, inputs)
-        context.source = *source, batch_scale, aligned_scale
-        averages, rate, epsilon = normalizer.eager_averages, normalizer.averaging_rate, normalizer.epsilon
+        context.source = normalizer, joined, index, batch_scale, aligned_scale
+        rate, epsilon = normalizer.averaging_rate, normalizer.epsilon
         if inputs.is_cpu and inputs.numel() > _MAX_CACHED_VALUE_COUNT:
             mean, variance = torch.batch_norm_update_stats(inputs, *averages, rate)
             inverse_deviation = (variance + epsilon).rsqrt_()

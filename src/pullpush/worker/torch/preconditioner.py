@@ -5,7 +5,8 @@ is a low-rank form of FOOF (Benzing, 2022, arXiv:2201.12250). It is off unless `
 only the script knows what its model accepts. Turn it on for skewed shards: journal/input-preconditioner.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from numbers import Integral
 from typing import Any, NamedTuple
 
@@ -22,6 +23,7 @@ _SAMPLE_COUNT = 128
 _MAX_ROW_COUNT = 4096
 _SUBSPACE_SIZE = 32
 _ITERATION_COUNT = 3
+_MODULE_ATTRIBUTES = frozenset(vars(nn.Module()))
 
 
 class Basis(NamedTuple):
@@ -73,6 +75,27 @@ def _compute_basis(rows: Tensor) -> Basis | None:
     return Basis(directions, (directions * (values[-1] / values - 1).to(rows)).T.contiguous())
 
 
+@contextmanager
+def _use_evaluation_mode(model: nn.Module) -> Iterator[None]:
+    """Sets evaluation mode, and then restores the modules' attributes, in which models such as LeViT cache values.
+
+    It calls no override of `train`, which may merge weights or freeze parameters.
+    """
+    states = {module: (module.training, vars(module).copy()) for module in model.modules()}
+    try:
+        for module, (_, attributes) in states.items():
+            for name in attributes.keys() - _MODULE_ATTRIBUTES:
+                if type(attributes[name]) in (dict, list):
+                    vars(module)[name] = attributes[name].copy()
+            module.training = False
+        yield
+    finally:
+        for module, (is_training, attributes) in states.items():
+            vars(module).clear()
+            vars(module).update(attributes)
+            module.training = is_training  # A TorchScript module stores it elsewhere.
+
+
 class Preconditioner:
     """Covers the weights of `nn.Linear` and of `nn.Conv2d` without groups. It carries no state between rounds."""
 
@@ -113,19 +136,19 @@ class Preconditioner:
         self.bases = {}
         # Some layers, such as the observers of quantization, change their buffers in evaluation mode too.
         buffers = {name: buffer.clone() for name, buffer in self._model.named_buffers()}
-        modes = {module: module.training for module in self._model.modules()}
         hooks = [layer.register_forward_pre_hook(self._record_basis, with_kwargs=True) for layer in self._layers]
         self._noise = noise = self._noise.to(self._layers[0].weight)
         device = noise.device
         try:
-            for module in modes:
-                module.training = False
             # A compiled graph would not call the hooks. The script's loop may run under autocast.
-            with torch.no_grad(), torch.compiler.set_stance("force_eager"), torch.autocast(device.type, enabled=False):
+            with (
+                _use_evaluation_mode(self._model),
+                torch.no_grad(),
+                torch.compiler.set_stance("force_eager"),
+                torch.autocast(device.type, enabled=False),
+            ):
                 torch.func.functional_call(self._model, buffers, (noise.clone(),))
         finally:
-            for module, is_training in modes.items():
-                module.training = is_training
             for hook in hooks:
                 hook.remove()
 

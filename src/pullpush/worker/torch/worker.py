@@ -3,6 +3,7 @@
 import contextlib
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from os import PathLike
 from typing import Any, Self
 
@@ -177,6 +178,7 @@ class Worker:
         self._local_round = LocalRound(
             transfer, optimizer, self.index, schedule, batch_norm, self._data, preconditioner
         )
+        on_round_start = on_round_start and partial(self._local_round.call_start_hook, on_round_start)
         hooks = RoundHooks(on_round_start and self._data.follow_changes(on_round_start), on_round_end)
         self._driver = RankDriver(
             ranks, self._local_round, lambda driven: _create_driver(self.array_worker, driven, hooks, self._length)
@@ -281,8 +283,9 @@ class Worker:
         self._begin_first_round()
         if self.round is None:
             return None
-        self._local_round.pause()
-        self._epoch = self._length.locate(self.round.schedule_round, "epoch")
+        schedule_round = self.round.schedule_round
+        self._local_round.pause(is_repeated=schedule_round not in self._length.list_epoch_starts())
+        self._epoch = self._length.locate(schedule_round, "epoch")
         return self._epoch
 
     def prepare_batch(self) -> bool:
