@@ -57,7 +57,7 @@ All candidates share the samples of a tensor, since a teacher's 48 equal layers 
 
 **Wrong guess.** One pass over `gc.get_objects`, inside a single call into C, looked safe. It still held tuples that other threads were building, which then failed with a `SystemError`. The search asks for the referrers of tensors instead.
 
-## Averages that no search finds (WRONG-460, open)
+## Averages that no search of the heap finds (WRONG-460)
 
 These have no tensors with a module's shapes, or no container that lasts: a NumPy array, a flat vector, or a dict that each update builds anew. Up to release 0.5.0 a script could not even declare them.
 
@@ -68,6 +68,6 @@ These have no tensors with a module's shapes, or no container that lasts: a NumP
 | Accept the array or the vector itself in `moving_averages=` | `average = decay * average + ...` leaves the declared object behind, with no sign of it. So that form is refused. |
 | **Accept a function that returns the current average** | Chosen. All four forms of the test equal the formula on the stored commits, to 1e-4. A function that returns a new copy at each call is refused, by comparing the addresses of two calls. |
 
-An average of these forms that the script does not declare still follows one worker, and keeps its expected failure.
+A search of the script's variables has since found these forms without a declaration: see [WRONG-460](bugs/wrong-460-average-missed-or-reset.md). [WRONG-1056](bugs/wrong-1056-average-unknown-after-restart.md) stores which copies are averages.
 
 The new test also found a fault. If the script still referred to the first version of a replaced dict, the search paired that dict too, and its constant samples replaced those of the declared average. The measured decay was then 1, and the average stayed at the initial model.

@@ -64,8 +64,8 @@ def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alo
                 snapshot.load_state_dict(model.state_dict())
                 local_weight = model[1].weight.clone()
         assert torch.equal(teacher[1].weight, teacher_weight) and torch.equal(snapshot[1].weight, local_weight)
-        found = [wrapped.module[1].weight, manual[1].weight, child.weight, shadows[2], by_name["1.weight"]]
-        return [tensors[2]], found, [late[1].weight]
+        found = [manual[1].weight, child.weight, shadows[2], by_name["1.weight"]]
+        return [tensors[2], wrapped.module[1].weight], found, [late[1].weight]
 
     run = {"worker_count": 2, "rounds": ROUNDS, "local_steps": LOCAL_STEPS, "algorithm": PLAIN_AVERAGE}
     with start_cluster(tmp_path, create_model(), **run) as cluster:
@@ -101,17 +101,8 @@ def create_array_average(source):
     return lambda: interpolate([torch.from_numpy(average)], [source.weight]), lambda: torch.from_numpy(average)
 
 
-OUTSIDE_TORCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-460: it is not declared")
-
-
 @pytest.mark.parametrize(
-    "create_average",
-    [
-        create_module_average,
-        create_list_average,
-        create_reassigned_average,
-        pytest.param(create_array_average, marks=OUTSIDE_TORCH),
-    ],
+    "create_average", [create_module_average, create_list_average, create_reassigned_average, create_array_average]
 )
 def test_undeclared_average_of_a_nested_module_follows_the_commits(tmp_path, create_average):
     """WRONG-280"""

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.config import ServerSpec
 from pullpush.protocol.audit import AuditOrder, AuditStatus, ReplayClaim, ReplayEnvironment
+from pullpush.protocol.average_keys import Keys
 from pullpush.protocol.batch_norm import BatchNormReport, StatisticsPlan
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
@@ -124,6 +125,8 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     """Required in an audited run."""
     metrics: MetricValues = {}
     """The values from `log_metrics`. A replay does not compare them."""
+    average_keys: Keys = ()
+    """The keys of the script's undeclared moving averages. A replay does not compare them."""
 
     @property
     def loop_seconds(self) -> float:

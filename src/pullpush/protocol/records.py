@@ -13,6 +13,7 @@ from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError
 from pullpush.files import compute_hash
 from pullpush.protocol.audit import AuditEvent
+from pullpush.protocol.average_keys import AverageKeys
 from pullpush.protocol.batch_norm import BatchNormState
 from pullpush.protocol.class_list import ClassEntry
 from pullpush.protocol.layout import TensorSpec
@@ -134,6 +135,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     """None if no layer trains on the fleet's statistics. Releases up to 0.2.3 stored none."""
     correction_factor: float = 1.0
     """The factor by which each sealed worker scales its drift correction before it absorbs this round's aggregate."""
+    average_keys: AverageKeys | None = None
+    """None unless a worker has found an undeclared moving average."""
 
     @property
     def id(self) -> AttemptId:

@@ -278,7 +278,7 @@ class ArrayWorker:
             self.arrays.record_work(current, step_count, learning_rate_sums)
             header = self._create_header(current, step_count, train_seconds, schedule_digest)
             header = replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count, replay=replay)
-            header = replace(header, metrics=metrics or {})
+            header = replace(header, metrics=metrics or {}, average_keys=self.arrays.average_keys)
             refusal = self._upload_until_commit(header, on_encoded)
             self._timer.add_upload(self.milestones["delivered"] - stopped_at, self._uploader.window_seconds)
         if refusal == "non-finite":
@@ -356,6 +356,8 @@ class ArrayWorker:
         self._committed = CommittedModel(self._thread, self._connection, slicing, self._consensus, mark)
         self._committed.load_head(reply, tensors)
         self._set_arrays(RoundArrays(self._committed.state, self._consensus, self.algorithm))
+        if average_keys := self.verified_commit.average_keys:
+            self.arrays.stored_average_keys = average_keys.get_keys(self.index)
 
         if self.audit:  # An auditor could not rebuild a correction that came from an 8-bit copy.
             return

@@ -62,6 +62,10 @@ class RoundArrays:
         self.tensors = ViewDict(
             self.layout.get_views(self.parameters, self.channel_values["buffers"], committed.constants)
         )
+        self.stored_average_keys: tuple[int, ...] = ()
+        """This worker's keys in the commit at which it joined: see `AverageKeys`."""
+        self.average_keys: tuple[int, ...] = ()
+        """The keys that the next upload reports."""
         sizes = [slicing.get_payload_size(index, algorithm.upload_bits) for index in slicing.parameter_indices]
         self._payloads = [np.empty(size, np.uint8) for size in sizes]
 

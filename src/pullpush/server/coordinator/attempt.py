@@ -15,6 +15,7 @@ from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, Rul
 from pullpush.algorithm.shard_weights import compute_shard_weights
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 from pullpush.config import Config
+from pullpush.protocol.average_keys import add_reports
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan, StateDelta
 from pullpush.protocol.records import (
     AttemptId,
@@ -178,6 +179,7 @@ class Attempt:
         run = self._config.run
         next_steps = self._pace.next_local_steps
         headers = [member.header for member in self.sealed.values()]
+        average_keys = {worker: member.header.average_keys for worker, member in self.sealed.items()}
         commit = Commit(
             round=self.round,
             attempt=self.id,
@@ -194,6 +196,7 @@ class Attempt:
             rebased_layers=self._coefficients.rebased_layers,
             batch_norm=self._votes.create_next_state(self.contributors),
             correction_factor=self.audited.correction_factor if self.audited else 1.0,
+            average_keys=add_reports(parent.average_keys, average_keys, self._config.byzantine_count),
         )
         fractions, lowest_fractions = self.rule_result.weight_fractions, self.rule_result.lowest_weight_fractions
         lowest_fractions = fractions if lowest_fractions is None else lowest_fractions

@@ -7,7 +7,8 @@ _Instance = TypeVar("_Instance")
 
 
 def find_instances(*base_classes: type[_Instance]) -> list[_Instance]:
-    """Returns the live instances of Python classes and their subclasses."""
+    """Returns the live instances of Python classes and their subclasses. It undoes `gc.freeze`, which hides them."""
+    gc.unfreeze()
     classes = list(base_classes)
     for known_class in classes:
         classes.extend(known_class.__subclasses__())

@@ -33,11 +33,12 @@ class ModelTransfer:
         self._has_start = False
         """Whether `arrays.parameters` still holds the values of `begin_round`."""
         self.ranks.broadcast_arrays(arrays.committed.constants)
+        self.averages.stored_keys = self.ranks.call_on_first(lambda: arrays.stored_average_keys)
 
     def begin_round(self, current: Round | None) -> None:
         """Sets the flat arrays to the start of round `current`, or to the committed model after the run."""
         arrays = self.arrays
-        self.averages.find_copies()
+        self.averages.find_copies(is_last_round=bool(current and current.is_last))
         if any(self.ranks.gather_objects(self.averages.has_averages)):  # A script may keep an average on rank 0 alone.
             self.load_commit()
             self.averages.follow_commit()
@@ -50,6 +51,7 @@ class ModelTransfer:
 
     def load_start(self) -> None:
         """Sets the module to the values of `begin_round`."""
+        self.averages.finish_pause()
         if self.ranks.count == 1 and not self._has_start:
             self.arrays.consensus.rewind_round()
         self._has_start = False
@@ -64,10 +66,12 @@ class ModelTransfer:
         for spec in self.arrays.layout.specs:
             if spec.tied_to is None:
                 tensors[spec.name].copy_(convert_to_tensor(committed.views[spec.name]))
+        self.averages.begin_pause()
 
     def store_local_model(self) -> None:
         """Copies the module of rank 0 into the flat arrays."""
         self.averages.finish_round()
+        self.arrays.average_keys = self.averages.list_keys()
         check_equal_weights(self.model, self.ranks)
         if self.ranks.is_first:
             store_local_model(self.model, self.arrays)

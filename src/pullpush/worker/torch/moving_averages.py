@@ -1,93 +1,36 @@
 """Makes a script's moving averages of the weights follow the committed models. See journal/moving-averages.md.
 
-The search for undeclared averages runs before the first two rounds, and then for 0.2% of the time. It needs a tensor of
-at least 16 values.
+A copy is an average if the script declares it, if its class is well known, if the run has stored its key, or once the
+script has interpolated it toward its source. The search for copies runs before a process's first two rounds, before the
+run's last, and otherwise for 0.2% of the time. It needs a tensor of at least 16 values.
 """
 
-import contextlib
-import gc
-import itertools
 import time
-from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Hashable, Iterable, Mapping
-from functools import cached_property
-from typing import Any, NamedTuple
+import zlib
+from collections.abc import Callable, Collection, Iterable
+from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer
 from torch.optim.swa_utils import AveragedModel
+from torch.utils.weak import WeakIdKeyDictionary
 
 from pullpush.errors import ConfigError
-from pullpush.worker.torch.instances import find_instances
-from pullpush.worker.torch.tensors import get_tensors
+from pullpush.protocol.average_keys import MAX_KEY_COUNT
+from pullpush.worker.torch.copy_search import MIN_FOUND_SIZE, Copy, Pair, find_copies, pair_declared_tensors
+from pullpush.worker.torch.tensors import get_tensors, is_parameter
 
 Average = nn.Module | Iterable[Tensor] | Callable[[], Any]
-"""A copy of a module or of its parameters, or a function that returns one in a form that `_AverageViews` takes."""
-Shapes = tuple[Hashable, ...]
+"""A copy of a module or of its parameters, or a function that returns one, which may be in NumPy or flat."""
 
-_TENSOR_CLASSES = frozenset({Tensor, nn.Parameter})
 _SEARCH_TIME_FRACTION = 0.002
-_MAX_COPY_COUNT = 64
-"""The most copies of one shape to examine. Each slows the search, and a dataset's samples can have a layer's shape."""
 _SAMPLE_SIZE = 48
-_MIN_FOUND_SIZE = 16
-"""The smallest tensor that identifies an average, since any change of a single value is an interpolation."""
 _MAX_RELATIVE_ERROR = 1e-3
 """The tolerance for recognizing an average's update, which is an interpolation up to rounding errors."""
 
 
-class _Pair(NamedTuple):
-    """A tensor of a copy, which is `container[key]`, and its source in the model."""
-
-    container: Any
-    key: Hashable
-    first_tensor: Tensor
-    source: Tensor
-
-    def get_copy(self) -> Tensor:
-        """Returns the container's current tensor, since a loop may update its average by assigning new tensors."""
-        with contextlib.suppress(LookupError):
-            if _describe_tensor(tensor := self.container[self.key]) == _describe_tensor(self.source):
-                return tensor  # type: ignore[no-any-return]
-        return self.first_tensor
-
-
-class _AverageViews:
-    """The parts of the average that `get_average` returns at each access, as tensors with the shapes of `sources`.
-
-    That average is a list or dict of tensors or NumPy arrays, or one flat vector.
-    """
-
-    def __init__(self, get_average: Callable[[], Any], sources: list[Tensor]) -> None:
-        self._get_average = get_average
-        self._sources = sources
-        self._offsets = list(itertools.accumulate((source.numel() for source in sources), initial=0))
-
-    def list_items(self) -> list[tuple[Hashable, Any]]:
-        """Returns the views by index, or [] if the average does not match `sources` or each call returns a copy."""
-        average = self._get_average()
-        if isinstance(average, Tensor | np.ndarray):
-            is_matching = average.shape == (self._offsets[-1],)
-        else:
-            is_matching = isinstance(average, list | Mapping) and len(average) == len(self._sources)
-        views = [self[index] for index in range(len(self._sources))] if is_matching else []
-        return [(index, view) for index, view in enumerate(views) if view.data_ptr() == self[index].data_ptr()]
-
-    def __getitem__(self, index: int) -> Tensor:
-        average = self._get_average()
-        if isinstance(average, Tensor | np.ndarray):
-            start, end = self._offsets[index : index + 2]
-            return torch.as_tensor(average)[start:end].view(self._sources[index].shape)
-        key = list(average)[index] if isinstance(average, Mapping) else index
-        if isinstance(average[key], np.generic):  # Arithmetic on an array without dimensions gives an immutable scalar.
-            average[key] = np.asarray(average[key])
-        return torch.as_tensor(average[key])
-
-
 class _Trace:
-    """Samples of one tensor, at a round's start and after each of its batches."""
+    """Samples of one tensor, at the start of a round or a pause and after each batch."""
 
     def __init__(self, get_tensor: Callable[[], Tensor]) -> None:
         self._get_tensor = get_tensor
@@ -95,43 +38,125 @@ class _Trace:
         count = min(size, _SAMPLE_SIZE)
         self._indices = torch.arange(count, device=get_tensor().device) * size // count
         self._samples: list[Tensor] = []
+        self._values = torch.empty(0)
 
     def record(self) -> None:
         tensor = self._get_tensor().detach()
         self._samples.append(tensor.take(self._indices.to(tensor.device)))
 
-    @cached_property
-    def values(self) -> Tensor:
-        return torch.stack([sample.to(self._indices.device) for sample in self._samples]).to("cpu", torch.float64)
+    def read_values(self) -> Tensor:
+        """Returns a row for each sample. It synchronizes with the device."""
+        if len(self._values) != len(self._samples):
+            samples = [sample.to(self._indices.device) for sample in self._samples]
+            self._values = torch.stack(samples).to("cpu", torch.float64)
+        return self._values
+
+    def count_changes(self) -> int:
+        """Returns the number of values that differ between the first and the last sample."""
+        values = self.read_values()
+        return int((values[0] != values[-1]).sum())
 
 
 class _Follower:
-    """A copy of some of the model's tensors. It is a moving average once the script has interpolated it toward them."""
+    """A copy of some of the model's tensors, which may be a moving average."""
 
-    def __init__(self, pairs: list[_Pair], *, is_average: bool) -> None:
+    def __init__(self, pairs: list[Pair], *, is_average: bool, key: int | None = None) -> None:
         self.pairs = pairs
         self.is_average = is_average
+        self.key = key
+        """Identifies the copy in every process of the script. None if it is declared, or has no name at the start."""
+        self.sampled_pairs: list[Pair] = []
+        """All trainable pairs until a step has shown which sources change, and then one of those."""
         self._round_start: tuple[Tensor, ...] | None = None
-        self._decay = 1.0
+        self._decay: float | None = None
         self._has_started = False
 
-    def begin_round(self, traces: dict[int, _Trace]) -> None:
-        """Adds a tensor of the copy and its source to `traces`, which all followers share."""
-        # The last large tensor has dense gradients, unlike an embedding.
-        self._sampled_pair = pair = max(
-            reversed(self.pairs), key=lambda pair: (pair.source.requires_grad, min(pair.source.numel(), _SAMPLE_SIZE))
-        )
-        traces[id(pair.first_tensor)], traces[id(pair.source)] = _Trace(pair.get_copy), _Trace(lambda: pair.source)
+    def add_traces(self, traces: dict[int, _Trace]) -> None:
+        """Adds the sampled tensors of the copy and their sources to `traces`, which all followers share."""
+        if not (self.sampled_pairs and self.sampled_pairs[0].source.requires_grad):
+            pairs = [pair for pair in self.pairs if pair.source.is_floating_point() and pair.source.numel()]
+            self.sampled_pairs = [pair for pair in pairs if pair.source.requires_grad] or pairs[-1:]
+        for pair in self.sampled_pairs:
+            for tensor, get_tensor in (pair.first_tensor, pair.get_copy), (pair.source, pair.source.detach):
+                if id(tensor) not in traces:
+                    traces[id(tensor)] = _Trace(get_tensor)
+
+    def save_round_start(self) -> None:
         if self._has_started:
             self._round_start = tuple(pair.get_copy().detach().clone() for pair in self.pairs)
 
+    def select_pair(self, traces: dict[int, _Trace], *, is_final: bool = False) -> None:
+        """Keeps the sampled pair whose source has changed in most values. Unless `is_final`, waits for a change."""
+
+        def rank_pair(pair: Pair) -> tuple[bool, bool, bool, int]:
+            count = traces[id(pair.source)].count_changes()
+            return count > 0, _is_large(pair), traces[id(pair.first_tensor)].count_changes() > 0, count
+
+        if len(self.sampled_pairs) > 1:
+            pair = max(reversed(self.sampled_pairs), key=rank_pair)
+            if is_final or traces[id(pair.source)].count_changes():
+                self.sampled_pairs = [pair]
+
+    def recognize_average(self, traces: dict[int, _Trace]) -> None:
+        """Tests an undecided copy. One that has turned out to be an average loses any weights of another model."""
+        pair = self.sampled_pairs[-1]
+        if not self.is_average:
+            self._measure_updates(pair, traces)
+            first_values = (traces[id(tensor)].read_values()[0] for tensor in (pair.first_tensor, pair.source))
+            if self.is_average and not torch.equal(*first_values):
+                self._copy_sources()
+
+    def finish_pause(self, traces: dict[int, _Trace]) -> None:
+        """Starts an average that the script has first updated in this pause, while the sources hold the commit."""
+        for pair in self.sampled_pairs:
+            if not self.is_average:
+                self._measure_updates(pair, traces)
+        if self.is_average:
+            self.follow_commit()
+
     def measure_decay(self, traces: dict[int, _Trace]) -> None:
         """Measures the fraction of the copy that the script's updates in this round have kept."""
-        pair, self._decay = self._sampled_pair, 1.0
-        averages = traces[id(pair.first_tensor)].values
-        if torch.equal(averages[0], averages[-1]):
+        self.select_pair(traces, is_final=True)
+        (pair,) = self.sampled_pairs
+        self._decay = self._measure_updates(pair, traces)
+        if self._decay is None and self._round_start and not self._has_changed(self._round_start):
+            self._round_start = None  # The script has not updated it in this round.
+        elif self._decay is None and self._round_start:
+            self.sampled_pairs = []  # Another pair may show the next round's decay.
+
+    @torch.no_grad()
+    def follow_commit(self) -> None:
+        """Moves the average toward the sources, which must hold the committed model.
+
+        The commit replaces it if it is the first, or if the round has changed it by an unknown decay.
+        """
+        if self._has_started and not self._round_start:
             return
-        sources = traces[id(pair.source)].values
+        self._copy_sources()
+        if self._round_start and self._decay is not None:
+            for pair, start in zip(self.pairs, self._round_start, strict=True):
+                if (average := pair.get_copy()).is_floating_point():
+                    average.lerp_(start.to(average), self._decay)
+        self._round_start, self._decay, self._has_started = None, None, True
+
+    @torch.no_grad()
+    def _copy_sources(self) -> None:
+        for pair in self.pairs:
+            pair.get_copy().copy_(pair.source)
+
+    def _has_changed(self, round_start: tuple[Tensor, ...]) -> bool:
+        """Returns whether a parameter's copy differs from `round_start`. Any forward pass may change a buffer."""
+        return any(
+            is_parameter(pair.source) and not torch.equal(pair.get_copy(), start.to(pair.get_copy()))
+            for pair, start in zip(self.pairs, round_start, strict=True)
+        )
+
+    def _measure_updates(self, pair: Pair, traces: dict[int, _Trace]) -> float | None:
+        """Returns the decay of the copy of `pair`, or None if its samples do not show one. Updates `is_average`."""
+        averages = traces[id(pair.first_tensor)].read_values()
+        if torch.equal(averages[0], averages[-1]):
+            return None
+        sources = traces[id(pair.source)].read_values()
         changes = averages.diff(dim=0)
         # A loop updates its average after the optimizer's step, or before it as in MoCo.
         paths = torch.stack([sources[1:], sources[:-1]]) - averages[:-1]
@@ -142,19 +167,10 @@ class _Follower:
         sizes = changes.norm(dim=1)
         is_interpolation = errors <= _MAX_RELATIVE_ERROR * sizes + rounding_errors
         is_partial = (fractions > 0) & (fractions < 1 - _MAX_RELATIVE_ERROR)  # A snapshot moves the whole way.
-        self.is_average |= bool((is_interpolation & is_partial & (sizes > 4 * rounding_errors)).any())
-        self._decay = float((1 - fractions[fractions.isfinite()]).prod().clamp(0, 1))
-
-    @torch.no_grad()
-    def follow_commit(self) -> None:
-        """Moves the average toward the sources, which must hold the committed model. The first commit replaces it."""
-        if self._has_started and not self._round_start:
-            return
-        for index, pair in enumerate(self.pairs):
-            average = pair.get_copy().copy_(pair.source)
-            if self._round_start and average.is_floating_point():
-                average.lerp_(self._round_start[index].to(average), self._decay)
-        self._round_start, self._has_started = None, True
+        if _is_large(pair):
+            self.is_average |= bool((is_interpolation & is_partial & (sizes > 4 * rounding_errors)).any())
+        decay = float((1 - fractions[fractions.isfinite()]).prod())
+        return max(decay, 0.0) if decay < 1 else None
 
 
 class MovingAverages:
@@ -164,9 +180,16 @@ class MovingAverages:
     """
 
     def __init__(self, model: nn.Module, declared: Iterable[tuple[Average, nn.Module]]) -> None:
+        self.stored_keys: Collection[int] = ()
+        """The results of `list_keys` in earlier processes, which the run has stored. Set it before the first round."""
         self._model = model
         self._followers: list[_Follower] = []
+        self._first_keys: set[int | None] = set()
+        self._keys = WeakIdKeyDictionary()
+        """For the first tensor of each copy of the first search: its key for each source's id."""
         self._traces: dict[int, _Trace] = {}
+        self._pause_traces: dict[int, _Trace] = {}
+        self._batch_count = 0
         self._call_count = 0
         self._next_search_at = 0.0
         model_ids = set(map(id, model.parameters()))
@@ -176,7 +199,7 @@ class MovingAverages:
         self.inner_tensors: list[Tensor] = [tensor for tensor in wrapped if not tensor.requires_grad]
         """The parameters of the averages that are a part of the model, which the run synchronizes as buffers."""
         for average, source in declared:
-            pairs = _pair_declared_tensors(average, source)
+            pairs = pair_declared_tensors(average, source)
             if any(id(tensor) not in model_ids for tensor in source.parameters()):
                 raise ConfigError(f"moving_averages: the source {type(source).__name__} is not a part of the model")
             if inner_tensors := [pair.first_tensor for pair in pairs if id(pair.first_tensor) in model_ids]:
@@ -189,30 +212,68 @@ class MovingAverages:
         """Whether any copy is known to be an average, so that `follow_commit` must be called."""
         return any(follower.is_average for follower in self._followers)
 
-    def find_copies(self) -> None:
-        """Call between rounds. Searches the process for copies, in its first two rounds and then rarely."""
+    def list_keys(self) -> tuple[int, ...]:
+        """Returns the keys of the undeclared averages, which the run stores for later processes."""
+        keys = {follower.key for follower in self._followers if follower.is_average and follower.key is not None}
+        return tuple(sorted(keys)[:MAX_KEY_COUNT])
+
+    def find_copies(self, *, is_last_round: bool = False) -> None:
+        """Call between rounds, and first while the model holds the script's weights. It searches only now and then."""
         started_at = time.monotonic()
         self._call_count += 1
-        if self._call_count > 2 and started_at < self._next_search_at:
+        if self._call_count > 2 and started_at < self._next_search_at and not is_last_round:
             return
+        self._pause_traces = {}
         self._followers = [follower for follower in self._followers if follower.is_average]
         known_pairs = [pair for follower in self._followers for pair in follower.pairs]
         # `first_tensor` is the key of a pair's trace, so no other follower may have it after the script replaced it.
         followed = [tensor for pair in known_pairs for tensor in (pair.first_tensor, pair.get_copy())]
-        self._followers += [_Follower(pairs, is_average=False) for pairs in _find_copies(self._model, followed)]
+        names = {id(tensor): name for name, tensor in get_tensors(self._model).items()}
+        self._followers += [self._create_follower(copy, names) for copy in find_copies(self._model, followed)]
         self._next_search_at = started_at + (time.monotonic() - started_at) / _SEARCH_TIME_FRACTION
+
+    def begin_pause(self) -> None:
+        """Call when the model has got the committed model, toward which the script may update a copy between epochs."""
+        self._pause_traces = {}
+        for follower in self._list_undecided():
+            follower.add_traces(self._pause_traces)
+        for trace in self._pause_traces.values():
+            trace.record()
+
+    def finish_pause(self) -> None:
+        """Call before the model leaves the committed model. Does nothing outside a pause."""
+        traces, self._pause_traces = self._pause_traces, {}
+        for trace in traces.values():
+            trace.record()
+        for follower in self._list_undecided() if traces else ():
+            follower.finish_pause(traces)
 
     def begin_round(self) -> None:
         """Call when the model holds the round's start."""
-        self._traces = {}
+        self._traces, self._batch_count = {}, 0
         for follower in self._followers:
-            follower.begin_round(self._traces)
-        self.record_batch()
-
-    def record_batch(self) -> None:
-        """Call after each batch. It does not synchronize with the device."""
+            follower.add_traces(self._traces)
+            follower.save_round_start()
         for trace in self._traces.values():
             trace.record()
+
+    def record_batch(self) -> None:
+        """Call after each batch.
+
+        After batches 1, 2, 4 and so on, it synchronizes with the device while a follower samples several pairs, or
+        while a copy is undecided in the process's first round.
+        """
+        for trace in self._traces.values():
+            trace.record()
+        self._batch_count += 1
+        if self._batch_count.bit_count() > 1:
+            return
+        for follower in self._followers:
+            follower.select_pair(self._traces)
+            if self._call_count == 1 and len(follower.sampled_pairs) == 1:  # The loss may use it, as a teacher.
+                follower.recognize_average(self._traces)
+        pairs = [pair for follower in self._followers for pair in follower.sampled_pairs]
+        self._traces = {id(part): self._traces[id(part)] for pair in pairs for part in (pair.first_tensor, pair.source)}
 
     def finish_round(self) -> None:
         """Call after the round's last batch."""
@@ -225,107 +286,27 @@ class MovingAverages:
             if follower.is_average:
                 follower.follow_commit()
 
+    def _list_undecided(self) -> list[_Follower]:
+        return [follower for follower in self._followers if not follower.is_average]
 
-def _find_copies(model: nn.Module, followed: list[Tensor]) -> list[list[_Pair]]:
-    """Pairs each module, list and dict of the process with each module of `model` that has the same shapes.
-
-    Among modules of equal shapes, only the script's updates show which one is a copy's source.
-    """
-    sources: defaultdict[Shapes, dict[Hashable, list[Tensor]]] = defaultdict(dict)
-    for tensors in (tensors for module in model.modules() for tensors in _list_copyable_tensors(module) if tensors):
-        sources[_describe_tensors(tensors)][tuple(map(id, tensors))] = tensors
-    module_classes = {type(module) for module in model.modules() if next(module.parameters(), None) is not None}
-    found: list[Any] = find_instances(Optimizer, Tensor, *module_classes)
-    # Excludes the model's own tensors, any second network that an optimizer trains, and the optimizers' state.
-    excluded = [*followed, *get_tensors(model).values(), *(parameter.grad for parameter in model.parameters())]
-    for attributes in (vars(part) for part in found if isinstance(part, Optimizer)):
-        groups, states = attributes.get("param_groups", []), list(attributes.get("state", {}).values())
-        excluded += [tensor for group in groups for tensor in group["params"] if tensor.requires_grad]
-        excluded += [value for state in states if isinstance(state, dict) for value in list(state.values())]
-    addresses = {tensor.data_ptr() for tensor in excluded if tensor is not None and _describe_tensor(tensor)}
-    modules = [part for part in found if type(part) in module_classes and "_modules" in vars(part)]
-    states = [get_tensors(module) for module in modules if not vars(module).get("_initializing")]
-    copies = _pair_containers(states, sources, addresses)
-
-    # Each container of a copy has a tensor with the shape of some module's largest parameter.
-    largest = (max(module.parameters(), key=_rank_parameter, default=None) for module in model.modules())
-    probes: dict[Hashable, list[Tensor]] = {_describe_tensor(tensor): [] for tensor in largest if tensor is not None}
-    for part in found:
-        if (shape := _describe_tensor(part)) and shape in probes and part.data_ptr() not in addresses:
-            probes[shape].append(part)
-    probed = [tensor for tensors in probes.values() for tensor in tensors[:_MAX_COPY_COUNT]]
-    containers = [part for part in gc.get_referrers(*probed) if type(part) in (list, dict, OrderedDict)]
-    own_ids, lengths = set(map(id, (found, probed, *probes.values()))), set(map(len, sources))
-    containers = [part for part in containers if len(part) in lengths and id(part) not in own_ids]
-    return copies + _pair_containers(containers, sources, addresses)
+    def _create_follower(self, copy: Copy, source_names: dict[int, str]) -> _Follower:
+        """Only the first search assigns keys, since it runs at the same line of the script in every process."""
+        first = copy.pairs[0]
+        key = zlib.crc32(f"{copy.name} {source_names.get(id(first.source))}".encode()) if copy.name else None
+        if self._call_count > 1:
+            # The copy may have a further name by now, or its variable may hold other tensors.
+            key = self._keys.get(first.first_tensor, {}).get(id(first.source), key)
+            return _Follower(copy.pairs, is_average=False, key=key if key in self._first_keys else None)
+        self._keys.setdefault(first.first_tensor, {})[id(first.source)] = key
+        self._first_keys.add(key)
+        # An instance with other weights belongs to another model, as in a sweep.
+        is_own = copy.has_average_class and all(map(_has_equal_values, copy.pairs))
+        return _Follower(copy.pairs, is_average=is_own or key in self.stored_keys, key=key)
 
 
-def _rank_parameter(parameter: Tensor) -> tuple[bool, int]:
-    return parameter.requires_grad, parameter.numel()
+def _has_equal_values(pair: Pair) -> bool:
+    return not is_parameter(pair.source) or torch.equal(pair.first_tensor, pair.source.to(pair.first_tensor))
 
 
-def _pair_containers(
-    containers: list[Any], sources: Mapping[Shapes, Mapping[Hashable, list[Tensor]]], addresses: set[int]
-) -> list[list[_Pair]]:
-    """Pairs `containers` with `sources`. Skips the tensors at `addresses`, to which it adds the paired tensors."""
-    copies = []
-    for container in sorted(containers, key=len, reverse=True):
-        items = _list_items(container)
-        shapes = _describe_tensors(tensor for _, tensor in items)
-        candidates = [
-            [pair for pair in _pair_tensors(container, items, tensors) if pair.first_tensor.data_ptr() not in addresses]
-            for tensors in sources.get(shapes, {}).values()
-        ]
-        candidates = [pairs for pairs in candidates if any(map(_is_testable, pairs))]
-        copies += candidates
-        addresses.update(pair.first_tensor.data_ptr() for pairs in candidates for pair in pairs)
-    return copies
-
-
-def _is_testable(pair: _Pair) -> bool:
-    return pair.source.requires_grad and pair.source.numel() >= _MIN_FOUND_SIZE
-
-
-def _list_copyable_tensors(source: nn.Module) -> list[list[Tensor]]:
-    """Returns what a copy of `source` may hold: the state dict, the parameters or the trainable parameters."""
-    parameters = list[Tensor](source.parameters())
-    return [list(get_tensors(source).values()), parameters, [tensor for tensor in parameters if tensor.requires_grad]]
-
-
-def _list_items(container: Any) -> list[tuple[Hashable, Any]]:
-    return list(container.items() if isinstance(container, Mapping) else enumerate(container))
-
-
-def _describe_tensor(tensor: Any) -> Hashable:
-    """Returns what a copy shares with its source, or None for anything but a dense tensor."""
-    is_plain = type(tensor) in _TENSOR_CLASSES
-    is_dense = is_plain and tensor.layout == torch.strided and not tensor.is_meta and not tensor.is_nested
-    return (tensor.shape, tensor.is_floating_point()) if is_dense else None
-
-
-def _describe_tensors(tensors: Iterable[Any]) -> Shapes:
-    return tuple(map(_describe_tensor, tensors))
-
-
-def _pair_tensors(container: Any, items: list[tuple[Hashable, Any]], sources: list[Tensor]) -> list[_Pair]:
-    pairs = [_Pair(container, *item, source) for item, source in zip(items, sources, strict=True)]
-    copied = [pair for pair in pairs if pair.first_tensor is not pair.source and _describe_tensor(pair.source)]
-    return list({id(pair.first_tensor): pair for pair in copied}.values())
-
-
-def _pair_declared_tensors(average: Average, source: nn.Module) -> list[_Pair]:
-    copy: Any = getattr(average, "module", average)  # torch's AveragedModel and timm's ModelEmaV3 hold the copy there.
-    if isinstance(copy, nn.Module):
-        copy = get_tensors(copy)
-    elif not (callable(copy) or isinstance(copy, list | Mapping)):
-        copy = [] if isinstance(copy, Tensor | np.ndarray) else list(copy)
-    for sources in _list_copyable_tensors(source):
-        container = _AverageViews(copy, sources) if callable(copy) else copy
-        items = container.list_items() if callable(copy) else _list_items(container)
-        has_same_shapes = _describe_tensors(sources) == _describe_tensors(tensor for _, tensor in items)
-        if has_same_shapes and (pairs := _pair_tensors(container, items, sources)):
-            return pairs
-    raise ConfigError(
-        f"moving_averages: the {type(average).__name__} does not have the shapes of its source "
-        f"{type(source).__name__}; for NumPy arrays or a flat vector, pass a function that returns them without a copy"
-    )
+def _is_large(pair: Pair) -> bool:
+    return pair.source.numel() >= MIN_FOUND_SIZE
