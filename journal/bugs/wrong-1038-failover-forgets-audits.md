@@ -6,8 +6,9 @@
 
 **Fix.** The roster has the findings since the head, and each auditor's last environment: see [standing.md](../standing.md) for the options. The 30 s are gone.
 
-The same change fixes HANG-1031, in which the workers of the slower of two auditors exited for good. A worker whose environment no auditor has now waits while a listed auditor has never reported one.
+The same change fixes HANG-1031, in which the workers of the slower of two auditors exited for good. A worker whose environment no auditor has now waits while a listed auditor has not polled this leader.
+My first version let a stored environment refuse a worker too. A run that is resumed after an upgrade of all machines would then have refused its workers, so a stored environment only admits them.
 
-**Cost.** One membership change for each failed audit and each new auditor. A worker with a wrong environment waits, and names the auditor in its log, if a listed auditor is never started.
+**Cost.** One membership change for each failed audit and each new auditor. A worker with a wrong environment waits, and names the auditor in its log, if a listed auditor is down.
 
 **Test.** `test_successor_knows_the_mismatches_that_paused_the_run_and_an_absent_auditors_environment` in `tests/server/test_faulty_auditors.py`.

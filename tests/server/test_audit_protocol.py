@@ -6,11 +6,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import numpy as np
 import pytest
 
-from harness.mock_audits import ENVIRONMENT, start_mock_fleet, wait_until
-from pullpush.errors import RefusedError
+from harness.mock_audits import ENVIRONMENT, TENSORS, start_mock_fleet, wait_until
+from pullpush.errors import ConfigError, RefusedError
 from pullpush.protocol import routes
 from pullpush.protocol.batch_norm import BatchNormReport, FirstLayerSample
 from pullpush.transport.credentials import Identity
+from pullpush.worker.array_worker import ArrayWorker
 
 
 def list_verdicts(fleet, worker):
@@ -258,3 +259,30 @@ def test_worker_waits_for_its_auditor_in_one_request(tmp_path):
         assert not wait([waiting], timeout=2).done
         fleet.auditors[0].poll(has_idle_slot=False)
         assert waiting.result(60) is True
+
+
+def test_worker_of_another_machine_type_waits_until_every_listed_auditor_has_an_environment(tmp_path):
+    """HANG-1031"""
+    with start_mock_fleet(tmp_path, auditor_count=2, has_polled=False) as fleet, ThreadPoolExecutor() as executor:
+        first, second = fleet.auditors
+        first.poll(has_idle_slot=False)
+        fleet.stop_worker(0)
+        with ArrayWorker(TENSORS, fleet.cluster.config.path, index=0, has_replay_claims=True) as worker:
+            worker.audit.check_environment(ENVIRONMENT)
+            second.environment = {"device": "other"}
+            waiting = executor.submit(worker.audit.check_environment, second.environment)
+            assert not wait([waiting], timeout=1).done
+            second.poll(has_idle_slot=False)
+            waiting.result(60)
+            wait_until(lambda: len(fleet.get_roster().audit_facts.environments) == 2)
+            with pytest.raises(ConfigError, match="device is 'third'"):
+                worker.audit.check_environment({"device": "third"})
+
+            fleet.restart_servers()
+            first.poll(has_idle_slot=False)
+            worker.audit.check_environment(second.environment)
+            second.incarnation, second.environment = "upgraded", {"device": "third"}
+            waiting = executor.submit(worker.audit.check_environment, second.environment)
+            assert not wait([waiting], timeout=1).done
+            second.poll(has_idle_slot=False)
+            waiting.result(60)

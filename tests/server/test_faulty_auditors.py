@@ -5,10 +5,9 @@ import pytest
 from harness.mock_audits import start_mock_fleet, wait_until
 from pullpush.algorithm.audit.state import create_state
 from pullpush.config import AuditorSpec
-from pullpush.protocol import routes
+from pullpush.protocol.audit import compute_environment_hash
 from pullpush.server.coordinator.audits.auditors import AuditorPool
 from pullpush.server.coordinator.audits.history import AuditHistory
-from pullpush.transport.credentials import Identity
 
 
 def list_failures(fleet):
@@ -81,14 +80,13 @@ def test_successor_knows_the_mismatches_that_paused_the_run_and_an_absent_audito
         first.poll(has_idle_slot=False)
         assert fleet.get_status().audits.accused_workers == [0, 1]
         assert "replays of workers [0, 1] differ" in fleet.get_status().reason
-        reply = fleet.call(Identity("worker", "2"), routes.JOIN, None)
-        assert reply.auditor_environments == (first.environment, second.environment)
+        fleet.workers[4].claim_changes = {"environment_hash": compute_environment_hash(second.environment)}
 
-        second.incarnation, second.environment = "restored", first.environment
-        second.report(second.take_task(1))
+        fleet.pardon(0)
         fleet.send_contributions()
         wait_until(lambda: fleet.client.get_head().round == 5)
-        assert [verdict for worker, verdict in list_failures(fleet) if worker == 1] == ["repeat", "suspended"]
+        assert {1, 4} & set(fleet.client.get_head().contributors) == {4}
+        assert (1, "repeat") in list_failures(fleet)
 
 
 def test_single_auditor_that_matches_no_later_round_pauses_the_run_until_it_is_repaired(tmp_path):

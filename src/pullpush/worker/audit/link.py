@@ -57,8 +57,8 @@ class AuditLink:
     def check_environment(self, environment: ReplayEnvironment) -> None:
         """Raises ConfigError unless an auditor has `environment`.
 
-        Waits while an auditor that has yet to finish its first self-test may have it. After round 0, it does not wait
-        if no auditor can judge the environment.
+        Waits while an auditor that has not polled this leader may have it, unless one had it under an earlier leader.
+        After round 0, it does not wait if no auditor can judge the environment.
         """
         connection = self._connection
         for join_count in itertools.count(1):
@@ -68,10 +68,13 @@ class AuditLink:
             names = [auditor.name for auditor in auditors if auditor.site in (None, connection.site)]
             differences = [describe_difference(environment, other) for other in reply.auditor_environments]
             closest = min(differences, key=len, default=None)
-            if closest:
-                names = [name for name in names if name not in roster.audit_facts.get_environments()]
-            if not names or (not closest and (differences or reply.commits[-1].round > 0)):
+            if closest is None:
+                if reply.commits[-1].round > 0 or not names:
+                    return
+            elif not closest or len(differences) >= len(names):
                 break
+            elif environment in map(roster.audit_facts.get_environments().get, names):
+                return
             if join_count % _WARNING_JOIN_COUNT == 0:
                 _logger.warning("worker %d is waiting for the self-test of %s", connection.index, " or ".join(names))
             time.sleep(_JOIN_INTERVAL_SECONDS)

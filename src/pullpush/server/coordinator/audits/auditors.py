@@ -264,18 +264,20 @@ class AuditorPool:
             (self.find_readable if other in self._auditors else self._find_shards)(other)[worker] for other in others
         )
 
-    def list_environments(self, site: str) -> list[ReplayEnvironment]:
-        """Returns the environments of the auditors of `site`, or an empty list while they cannot judge a worker's.
+    def list_environments(self, site: str, *, is_stored_included: bool = False) -> list[ReplayEnvironment]:
+        """Returns the environment of each auditor of `site`, or an empty list while they cannot judge a worker's.
 
         They cannot judge until one has polled, nor if no worker whose shard they read has claimed one of their
-        environments.
+        environments. An environment that only an earlier leader has seen can be outdated, as after an upgrade.
         """
-        if not (names := [name for name in self.environments if self.specs[name].site in (None, site)]):
+        known = self.environments if is_stored_included else self._auditors
+        if not (names := [name for name in known if self.specs[name].site in (None, site)]):
             return []
-        environments = {compute_environment_hash(self.environments[name]): self.environments[name] for name in names}
+        environments = [self.environments[name] for name in names]
         is_read = np.any([self._find_shards(name) for name in names], axis=0)
         claimed_hashes = set(self._environment_hashes[is_read].tolist()) - {""}
-        return [] if claimed_hashes and claimed_hashes.isdisjoint(environments) else list(environments.values())
+        is_unclaimed = claimed_hashes and claimed_hashes.isdisjoint(map(compute_environment_hash, environments))
+        return [] if is_unclaimed else environments
 
     def group_environments(self) -> tuple[AuditorEnvironment, ...]:
         """Returns `environments` as the roster stores them."""
@@ -287,7 +289,10 @@ class AuditorPool:
     def find_unverifiable(self, claims: Mapping[int, ReplayClaim]) -> set[int]:
         """Returns the workers whose claimed environment is not in a non-empty `list_environments` of their site."""
         sites = self._sites.tolist()
-        hashes = {site: set(map(compute_environment_hash, self.list_environments(site))) for site in set(sites)}
+        hashes = {
+            site: set(map(compute_environment_hash, self.list_environments(site, is_stored_included=True)))
+            for site in set(sites)
+        }
         return {
             worker
             for worker, claim in claims.items()
