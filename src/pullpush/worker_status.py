@@ -6,9 +6,11 @@ launcher creates the file at its full size, so that updates need no free block. 
 
 import contextlib
 import os
+import signal
 import sys
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, BinaryIO, Literal
 
 import msgspec
@@ -24,6 +26,8 @@ HEARTBEAT_SECONDS = 0.5
 STATUS_FILE_SIZE = 16384
 _MAX_MESSAGE_LENGTH = 2500
 """Keeps the status within STATUS_FILE_SIZE, since JSON needs up to six bytes for a character."""
+_STOP_SIGNALS = signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2
+"""The signals with which terminals and job schedulers ask a process to stop."""
 
 Phase = Literal["starting", "waiting", "training", "idle", "closed"]
 """The state of a training script:
@@ -51,6 +55,8 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The message of a ConfigError that the script got after its last contribution."""
     is_shard_empty: bool = False
     """Whether `config_error` is from an EmptyShardError."""
+    signal_number: int | None = None
+    """The last stop signal that a handler of the script has received."""
 
     @property
     def is_before_loop(self) -> bool:
@@ -71,6 +77,36 @@ _recorded_error: ConfigError | None = None
 _is_waiting = False
 _has_stepped = False
 _heartbeat_at = 0.0
+_signal_number: int | None = None
+
+
+class _RecordingHandler:
+    """Records a signal, and then calls the script's handler."""
+
+    def __init__(self, handler: Callable[..., Any]) -> None:
+        self._handler = handler
+        self._pid = os.getpid()
+
+    def __call__(self, number: int, frame: object) -> Any:
+        global _signal_number
+        if os.getpid() == self._pid:  # A fork inherits the handlers.
+            _signal_number = number
+            _update_status()
+        return self._handler(number, frame)
+
+
+def _wrap_signal_handlers() -> None:
+    """Wraps the script's current handlers of stop signals, since a handler can hide a signal behind exit code 0."""
+    if STATUS_FILE_VARIABLE in os.environ and threading.current_thread() is threading.main_thread():
+        for number in _STOP_SIGNALS:
+            if callable(handler := signal.getsignal(number)) and not isinstance(handler, _RecordingHandler):
+                signal.signal(number, _RecordingHandler(handler))
+
+
+def exit_if_signaled() -> None:
+    """Exits with a shell's code for the signal if the script has handled a stop signal."""
+    if _signal_number:
+        raise SystemExit(128 + _signal_number)
 
 
 def record_start() -> None:
@@ -94,6 +130,7 @@ def record_phase(phase: Phase) -> None:
 @contextlib.contextmanager
 def record_wait(next_phase: Phase) -> Iterator[None]:
     """Sets the phase to "waiting" during a call that needs the servers; then to `next_phase`, or "idle" on an error."""
+    _wrap_signal_handlers()
     record_phase("waiting")
     phase: Phase = "idle"
     try:
@@ -207,6 +244,8 @@ def _open_status_file() -> Iterator[BinaryIO | None]:
 
 def _update_status(only_from: Phase | None = None, **changes: Any) -> bool:
     """Applies `changes` if the phase is `only_from` (any, if None). Returns False if the file has another token."""
+    if _signal_number:  # In every update, since the handler's own may have interrupted another one.
+        changes["signal_number"] = _signal_number
     with _open_status_file() as file:
         if file:
             status = WorkerStatus.read(file)

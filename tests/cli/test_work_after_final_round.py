@@ -152,3 +152,38 @@ def test_repeated_run_succeeds_only_once_its_post_processing_has(tmp_path):
     ]:
         run_pullpush(*arguments, env=os.environ | {"BEFORE": before, "AFTER": after}, expected_code=expected_code)
     assert (tmp_path / "result").read_text() == "saved"
+
+
+LATE_CRASH = """
+import os, pathlib, sys, time, numpy, pullpush
+directory, crash_count = pathlib.Path(sys.argv[1]), int(sys.argv[2])
+if os.environ["RANK"] == "1" and len(list(directory.glob("crash-*"))) < crash_count:
+    while not (directory / sys.argv[3]).exists():
+        time.sleep(0.05)
+    (directory / f"crash-{os.getpid()}").touch()
+    sys.exit(1)
+with pullpush.ArrayWorker({"weight": numpy.zeros(3, "f")}) as worker:
+    while current := worker.begin_round():
+        worker.finish_round(current.local_steps, 1.0)
+(directory / f"saved-{worker.index}").touch()
+"""
+
+
+@pytest.mark.parametrize("crash_count", [1, 99])
+def test_script_that_fails_after_the_final_round_is_started_once_more(tmp_path, crash_count):
+    """WRONG-1064"""
+    run = RunSettings(rounds=1, quorum=1, deadline_seconds=0.1)
+    with start_array_cluster(tmp_path / "run", {"weight": np.zeros(3, np.float32)}, run, worker_count=2) as cluster:
+        error = pytest.raises(PostProcessingError, match="worker-1 exited with code 1")
+        with error if crash_count > 1 else contextlib.nullcontext():
+            arguments = [str(tmp_path), str(crash_count), "saved-0"]
+            run_workers(cluster.config, "127.0.0.1", [sys.executable, "-c", LATE_CRASH, *arguments])
+    assert (tmp_path / "saved-1").exists() == (crash_count == 1)
+    assert len(list(tmp_path.glob("crash-*"))) == min(crash_count, 2)
+
+
+def test_local_run_completes_the_work_of_a_script_that_fails_after_the_final_round(tmp_path):
+    """WRONG-1064"""
+    options = ["--workers", 2, "--quorum", 1, "--rounds", 1, "--no-etcd", "--output-directory", tmp_path / "run"]
+    run_pullpush("run", *options, sys.executable, "-c", LATE_CRASH, tmp_path, 1, "saved-0")
+    assert (tmp_path / "saved-1").exists() and any(tmp_path.glob("crash-*"))

@@ -4,10 +4,13 @@ import errno
 import sys
 
 import pytest
+import torch
 
-from pullpush import ConfigError
+from pullpush import ConfigError, Worker, worker_status
+from pullpush.config import RunSettings
 from pullpush.launcher import status_file
 from pullpush.launcher.processes import ManagedProcess
+from pullpush.worker import alone
 from tests.cli.commands import run_pullpush
 
 PRELUDE = """
@@ -120,3 +123,53 @@ except Exception:
     assert (
         "ConfigError: " in run_pullpush("run", *options, sys.executable, "-c", script, origin, expected_code=2).stderr
     )
+
+
+@pytest.mark.parametrize(
+    ("handler", "statement", "expected_code"),
+    [
+        ("lambda *_: sys.exit(0)", "", -15),
+        ("print", "", -15),
+        ("print", "raise ConfigError('the loop left its epoch')", -15),
+        ("print", "worker_status.record_final_model()", 0),
+    ],
+)
+def test_handled_signal_is_the_cause_of_an_exit_without_the_final_model(process, handler, statement, expected_code):
+    """HANG-1050, HANG-1101"""
+    script = f"""
+import signal
+from pullpush import worker_status
+worker_status.record_start()
+signal.signal(signal.SIGTERM, {handler})
+with worker_status.record_wait("training"):
+    pass
+signal.raise_signal(signal.SIGTERM)
+{statement}
+"""
+    process.command = [sys.executable, "-c", PRELUDE + script]
+    process.start()
+    process.wait()
+    assert process.get_exit_code() == expected_code and process.read_config_error() is None
+    process.kill()
+
+
+@pytest.mark.parametrize("origin", ["added group", "argument", "late step"])
+def test_config_error_of_a_hook_is_recorded_without_a_with_block(tmp_path, monkeypatch, origin):
+    """WRONG-1064"""
+    monkeypatch.setattr(alone, "_RUN", RunSettings(rounds=2, local_steps=2))
+    model = torch.nn.Linear(2, 1)
+    optimizer = torch.optim.SGD([model.weight], 0.1)
+    scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1, 0.9)
+    worker = Worker(model, optimizer, scheduler=scheduler)
+    (file := status_file.StatusFile(tmp_path / "status")).begin_start("token")
+    monkeypatch.setenv("PULLPUSH_STATUS_FILE", str(file.path))
+    monkeypatch.setattr(worker_status, "_STOP_SIGNALS", ())
+    with pytest.raises(ConfigError) as error:
+        for _ in worker.iterate([None]):
+            if origin == "added group":
+                optimizer.add_param_group({"params": [model.bias]})
+            optimizer.step()
+            scheduler.step(*[1] * (origin == "argument"))
+        optimizer.step()
+    worker.close()
+    assert file.read_status().config_error == str(error.value)

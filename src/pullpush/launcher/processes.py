@@ -141,10 +141,18 @@ class ManagedProcess:
         return self._process is not None and self._process.poll() is None
 
     def get_exit_code(self) -> int | None:
-        """Returns the exit code of the latest start, which is negative after a signal, or None if there is none."""
+        """Returns the exit code of the latest start, which is negative after a signal, or None if there is none.
+
+        A script that handles a stop signal and exits without the final model was ended by that signal.
+        """
         if self._process and self._process.returncode is None and self._process.poll() is not None:
             _signal_groups([self.pid], signal.SIGKILL)  # Kills a dead wrapper's children before its pid is reused.
-        return self._process.returncode if self._process else None
+        if not self._process or (exit_code := self._process.returncode) is None:
+            return None
+        status = self.read_status()
+        if exit_code >= 0 and status and status.signal_number and not status.has_final_model:
+            return -status.signal_number
+        return exit_code
 
     def attach_anonymous_file(self, variable: str) -> None:
         """Gives every later start the same unlinked file, and its descriptor in `variable`."""

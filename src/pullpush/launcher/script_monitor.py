@@ -5,6 +5,9 @@ step, which may compile the model. No timeout applies before the loop or after i
 only if the process is frozen. An `ArrayWorker` reports a step through `is_round_over`; without that call, the timeout
 covers a whole round. A script that has not begun its loop 30 minutes after the run has finished is killed.
 
+A script that fails without the final model after the run has finished is started once more, for its work after the
+loop. If that start fails too, the exit code is 10.
+
 If a wrapper hides the status file, only the run's end decides: before it, a failure is a crash and an exit with 0 is
 early; after it, a failure gives exit code 10.
 """
@@ -57,6 +60,7 @@ class ScriptMonitor:
         self.starting_names = {process.name for process in processes}
         """The scripts that were running at the last poll, and were not known to have constructed their Worker."""
         self._ended_processes: set[ManagedProcess] = set()
+        self._repeated_processes: set[ManagedProcess] = set()
 
     def add_process(self, process: ManagedProcess) -> None:
         """Watches `process`, replacing any process with the same name."""
@@ -101,8 +105,16 @@ class ScriptMonitor:
                 watch.silent_seconds = 0.0
                 watch.process.kill()
 
+    def claim_final_start(self, process: ManagedProcess) -> bool:
+        """Returns whether to restart a script that has failed after the run's end. True at most once per process."""
+        status = self.read_statuses()[process]
+        if status is None or status.has_final_model or process in self._repeated_processes | self._ended_processes:
+            return False
+        self._repeated_processes.add(process)
+        return True
+
     def end_scripts(self, processes: Sequence[ManagedProcess]) -> None:
-        """Stops scripts that the run does not need. Their exit codes are then ignored."""
+        """Stops scripts that the run does not need. Their exit codes are ignored, except after a final start."""
         self._ended_processes.update(processes)
         stop_processes(processes)
 
@@ -115,13 +127,14 @@ class ScriptMonitor:
         """
         early_exit_names = []
         for process, status in self.read_statuses().items():
-            if process in self._ended_processes:
+            is_repeated = process in self._repeated_processes
+            if process in self._ended_processes and not is_repeated:
                 continue
             # Without a status, a script is assumed to have had the final model if the run has finished.
             has_final_model = is_run_finished and (status is None or status.has_final_model)
             if not (exit_code := process.get_exit_code()):
                 early_exit_names += [] if has_final_model else [process.name]
-            elif has_final_model or is_repetition:
+            elif has_final_model or is_repetition or is_repeated:
                 detail = " after it had the final model" if status and status.has_final_model else ""
                 problem = f"the run has finished, but {process.name} {describe_exit(exit_code)}{detail}"
                 return PostProcessingError(f"{problem}\n{process.read_log_tail()}".strip())

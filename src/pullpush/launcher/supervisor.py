@@ -67,8 +67,8 @@ class Supervisor:
         self._are_servers = are_servers
         self._stable_seconds = stable_seconds
 
-    def poll(self, *, restart: bool = True) -> None:
-        """Detects exits and starts the restarts that are due. With `restart=False`, any exit finishes a process.
+    def poll(self) -> None:
+        """Detects exits and starts the restarts that are due.
 
         Raises OSError if the launcher's lock file is gone, since its processes may then be using another run's paths.
         """
@@ -78,8 +78,7 @@ class Supervisor:
             if entry.is_finished:
                 continue
             if entry.restart_at is not None:
-                entry.is_finished = not restart
-                if restart and now >= entry.restart_at:
+                if now >= entry.restart_at:
                     self._restart_process(entry)
             elif (exit_code := entry.process.get_exit_code()) is None:
                 if now - entry.started_at > self._stable_seconds:
@@ -89,7 +88,7 @@ class Supervisor:
                 entry.failure_count = 0
             else:
                 self._on_failure(entry.process.name)
-                self._record_failure(entry, exit_code, restart and self._should_restart(entry.process.name))
+                self._record_failure(entry, exit_code, self._should_restart(entry.process.name))
 
     def add_process(self, process: Process) -> None:
         """Starts and watches `process`, replacing any process with the same name, which must have exited."""

@@ -56,7 +56,7 @@ class WorkerWatch:
         self.check_outcome()
 
     def should_restart(self, name: str) -> bool:
-        """Returns whether the run needs a script that has failed. Raises RunFailedError if the run has failed."""
+        """Returns whether a script that has failed has work left. Raises RunFailedError if the run has failed."""
         index = self._workers.get_index(name)
         if (status := self._processes[index].read_status()) and status.has_final_model and self._is_run_finished():
             return False
@@ -68,11 +68,12 @@ class WorkerWatch:
             return False
         self._link.check_failure()
         identity = find_worker_identity(self._link.config, index, self._workers.hosts[index])
-        if self._is_run_finished():
-            return False
-        is_needed = is_worker_needed(self._link.config.path, identity)
-        self._reporter.refresh()  # If a spare has taken the index, this host waits in case the spare fails.
-        return is_needed and not self._is_unassigned(index)
+        if not self._is_run_finished():
+            is_needed = is_worker_needed(self._link.config.path, identity)
+            self._reporter.refresh()  # If a spare has taken the index, this host waits in case the spare fails.
+            if is_needed or not self._link.confirm_final_round():
+                return is_needed and not self._is_unassigned(index)
+        return not self._is_unassigned(index) and self._scripts.claim_final_start(self._processes[index])
 
     def poll(self) -> None:
         """Ends the scripts that hang or can no longer finish. Raises an error once the launcher must exit."""

@@ -50,6 +50,7 @@ class LocalWorkers:
         }
         """The name of the process that runs each index. Workers that an edit has added run outside this launcher."""
         self._empty_shard_names: set[str] = set()
+        self._is_run_finished = False
         self.scripts = ScriptMonitor(processes, policy, print_message)
         # Only a commit resets the failure counts, since a script may crash at the end of every long round.
         self.supervisor = Supervisor(
@@ -76,7 +77,8 @@ class LocalWorkers:
         """Restarts failed or hung workers, and starts the spares' workers. `config` is the newest valid version."""
         self._config = config
         self.scripts.kill_hung_scripts(config.run.pause_seconds, is_run_finished=is_run_finished)
-        self.supervisor.poll(restart=not is_run_finished)
+        self._is_run_finished = is_run_finished
+        self.supervisor.poll()
         if not is_run_finished:
             self._follow_assignment()
 
@@ -134,5 +136,7 @@ class LocalWorkers:
         status = self._processes[name].read_status()
         if name in self._empty_shard_names or (status and status.has_final_model):
             return False
-        self._reporter.refresh()  # The worker may have failed because it has lost its index.
-        return any(self._names.get(index) == name for index in self._reporter.list_assigned_indices())
+        if not self._is_run_finished:
+            self._reporter.refresh()  # The worker may have failed because it has lost its index.
+        is_assigned = any(self._names.get(index) == name for index in self._reporter.list_assigned_indices())
+        return is_assigned and (not self._is_run_finished or self.scripts.claim_final_start(self._processes[name]))

@@ -7,6 +7,7 @@ from torch import nn
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.batch_norm_calls import REDIRECTION_ADVICE, has_own_statistics, is_batch_norm
+from pullpush.worker_status import record_error
 
 
 class BypassDetector:
@@ -28,11 +29,13 @@ class BypassDetector:
                 continue  # The loop may write the buffers of an unused layer, as for a moving average.
             is_candidate = module not in called_layers and (module.training or not called_layers)
             if is_candidate and not has_own_statistics(module) and not torch.equal(mean, expected):
-                raise ConfigError(
+                error = ConfigError(
                     f"the forward pass changed running_mean of module {name or type(module).__name__!r} without the "
                     "worker, as a graph does that was traced or exported with BatchNorm in training mode, or a "
                     f"subclass that passes a slice of it, or that is compiled and updates it, {REDIRECTION_ADVICE}"
                 )
+                record_error(error)  # The script's own `optimizer.step()` receives it.
+                raise error
 
 
 def _has_fx_graph(module: nn.Module) -> bool:
