@@ -8,7 +8,7 @@ from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
 from harness.torch_training import create_classifier, create_samples, read_state_dict, start_cluster
-from pullpush import ConfigError, LightningCallback
+from pullpush import ArrayWorker, ConfigError, LightningCallback
 
 ROUNDS, LOCAL_STEPS = 6, 4
 
@@ -195,3 +195,73 @@ def test_layer_that_one_epoch_unfreezes_stays_trainable_after_a_restart(tmp_path
             fit(first, tmp_path, cluster.config.path)
         fit(second := FineTuning(), tmp_path, cluster.config.path)
     assert second.network[0].weight.requires_grad
+
+
+def test_step_counts_and_reloaded_loaders_follow_the_run_across_a_restart(tmp_path):
+    """WRONG-1059"""
+    inputs, labels = create_samples(0, 80)
+    records = []
+
+    class Staged(Classifier):
+        def train_dataloader(self):
+            return DataLoader(TensorDataset(inputs, labels, torch.full_like(labels, self.current_epoch)), 16)
+
+        val_dataloader = train_dataloader
+
+        def training_step(self, batch):
+            loss = super().training_step(batch)
+            records.append((self.global_step, self.trainer.max_steps, int(batch[2][0])))
+            return loss
+
+        def validation_step(self, batch):
+            assert batch[2][0] == self.current_epoch // 3 * 3
+
+    def fit_stages(module):
+        options = {"max_epochs": 7, "reload_dataloaders_every_n_epochs": 3, "enable_checkpointing": False}
+        own = LightningCallback(cluster.config.path, index=0)
+        lightning.Trainer(callbacks=[own], logger=False, accelerator="cpu", **options).fit(module)
+
+    with start_cluster(tmp_path, first := Staged(interrupted_round=5), rounds=7, local_steps=3) as cluster:
+        with pytest.raises(Interruption):
+            fit_stages(first)
+        fit_stages(Staged())
+    assert records == [(step, 21, step // 9 * 3) for step in [*range(14), *range(12, 21)]]
+
+
+def test_round_that_ends_early_skips_no_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr(ArrayWorker, "is_round_over", lambda _, step_count: step_count >= 3)
+    checkpointer = callbacks.ModelCheckpoint(tmp_path, "{step}", every_n_train_steps=4, save_top_k=-1)
+    with start_cluster(tmp_path / "run", module := Classifier(), rounds=3, local_steps=4, min_local_steps=1) as cluster:
+        fit(module, tmp_path, cluster.config.path, checkpointer)
+    assert {path.stem for path in tmp_path.glob("*.ckpt")} == {"step=4", "step=8", "step=12"}
+
+
+def test_start_after_the_final_round_saves_the_final_model(tmp_path):
+    """WRONG-1107"""
+    with start_cluster(tmp_path / "run", Classifier(), rounds=3, local_steps=1) as cluster:
+        fit(Classifier(), tmp_path, cluster.config.path)
+        fit(Classifier(), tmp_path, cluster.config.path, callbacks.ModelCheckpoint(tmp_path, save_last=True))
+        torch.testing.assert_close(dict(torch.load(tmp_path / "last.ckpt")["state_dict"]), read_state_dict(cluster))
+
+
+def test_sigterm_gives_a_nonzero_exit_code(tmp_path):
+    """HANG-1050"""
+
+    class Preempted(Classifier):
+        def on_train_epoch_start(self):
+            self.trainer._signal_connector.received_sigterm = True
+
+    with (
+        start_cluster(tmp_path / "run", module := Preempted(), rounds=3, local_steps=2) as cluster,
+        pytest.raises(SystemExit) as error,
+    ):
+        fit(module, tmp_path, cluster.config.path)
+    assert error.value.code == 143
+
+
+def test_scheduler_of_epochs_is_refused_without_max_epochs(tmp_path):
+    with (
+        start_cluster(tmp_path / "run", module := Classifier(), rounds=3, local_steps=2) as cluster,
+        pytest.raises(ConfigError, match="without max_epochs"),
+    ):
+        fit(module, tmp_path, cluster.config.path, max_epochs=None, max_steps=6)

@@ -8,7 +8,7 @@ from torch import nn
 from transformers import EarlyStoppingCallback, Trainer, TrainingArguments
 
 from harness.torch_training import create_classifier, create_samples, read_state_dict, start_cluster
-from pullpush import ConfigError, TrainerCallback
+from pullpush import ArrayWorker, ConfigError, TrainerCallback, worker_status
 
 ROUNDS, LOCAL_STEPS = 6, 4
 
@@ -37,7 +37,8 @@ class Classifier(nn.Module):
 
 def train(model, directory, cluster_file, *callbacks, resumes=False, **options):
     samples = [{"inputs": inputs, "labels": label} for inputs, label in zip(*create_samples(0, 40), strict=True)]
-    options |= {"eval_strategy": "epoch", "save_strategy": "epoch", "per_device_eval_batch_size": 40, "use_cpu": True}
+    options = {"eval_strategy": "epoch", "save_strategy": "epoch", "per_device_eval_batch_size": 40} | options
+    options |= {"use_cpu": True}
     options |= {"learning_rate": 0.024, "gradient_accumulation_steps": 2, "disable_tqdm": True, "report_to": "none"}
     arguments = TrainingArguments(str(directory), num_train_epochs=3, **options)
     trainer = Trainer(model, arguments, train_dataset=samples, eval_dataset=samples, callbacks=list(callbacks))
@@ -64,6 +65,7 @@ def test_restart_continues_the_epoch_the_rate_and_the_batches(tmp_path, resumes)
     torch.testing.assert_close(first.validated_weights + second.validated_weights, weights, rtol=0, atol=0)
     saved = safetensors.torch.load_file(tmp_path / f"checkpoint-{trainer.state.global_step}" / "model.safetensors")
     assert torch.equal(saved["network.0.weight"], weights[-1]) and trainer.state.epoch == 3
+    assert trainer.state.global_step == ROUNDS * LOCAL_STEPS
     assert not last.batches and torch.equal(last.network[0].weight, weights[-1])
 
 
@@ -109,3 +111,36 @@ def test_callback_that_ends_an_epoch_early_is_refused(tmp_path):
         pytest.raises(ConfigError, match="a callback set should_epoch_stop"),
     ):
         train(model, tmp_path, cluster.config.path, Limit())
+
+
+def test_round_that_ends_early_skips_no_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr(ArrayWorker, "is_round_over", lambda _, step_count: step_count >= 2)
+    with start_cluster(tmp_path / "run", model := Classifier(), rounds=3, local_steps=4, min_local_steps=1) as cluster:
+        train(model, tmp_path, cluster.config.path, save_strategy="steps", save_steps=7)
+    assert {path.name for path in tmp_path.glob("checkpoint-*")} == {"checkpoint-8", "checkpoint-12"}
+
+
+@pytest.mark.parametrize("strategy", ["epoch", "steps"])
+def test_start_after_the_final_round_saves_the_final_model(tmp_path, strategy):
+    """WRONG-1107"""
+    with start_cluster(tmp_path / "run", Classifier(), rounds=3, local_steps=1) as cluster:
+        train(Classifier(), tmp_path / "other", cluster.config.path)
+        train(Classifier(), tmp_path, cluster.config.path, save_strategy=strategy)
+        saved = safetensors.torch.load_file(tmp_path / "checkpoint-3" / "model.safetensors")
+        torch.testing.assert_close(saved, read_state_dict(cluster), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize(("signal_number", "expected_error"), [(15, SystemExit), (None, ConfigError)])
+def test_training_that_stops_within_an_epoch_does_not_return(tmp_path, monkeypatch, signal_number, expected_error):
+    """HANG-1101"""
+
+    class Stop(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **objects):
+            monkeypatch.setattr(worker_status, "_signal_number", signal_number)
+            control.should_training_stop = True
+
+    with (
+        start_cluster(tmp_path / "run", model := Classifier(), rounds=3, local_steps=2) as cluster,
+        pytest.raises(expected_error, match=r"143|left epoch 0"),
+    ):
+        train(model, tmp_path, cluster.config.path, Stop())

@@ -36,8 +36,16 @@ def unwrap_scheduler(scheduler: Any) -> Any:
 
 
 def unwrap_loader(loader: Any) -> tuple[Any, Callable[[Any], Any] | None]:
-    """Returns the inner loader, since the wrapper reads ahead, and a function that moves a batch to the device."""
+    """Returns the inner loader, since the wrapper reads ahead, and a function that each batch must pass through."""
     if not _is_instance(loader, "data_loader", "DataLoaderShard") or isinstance(loader.dataset, IterableDataset):
         return loader, None
-    move_batch = partial(sys.modules["accelerate.utils"].send_to_device, non_blocking=loader._non_blocking)
-    return loader.base_dataloader, loader.device and partial(move_batch, device=loader.device)
+    return loader.base_dataloader, partial(_prepare_batch, loader)
+
+
+def _prepare_batch(loader: Any, batch: Any) -> Any:
+    """Moves `batch` to the device, and makes `loader` the active one if a validation has left another at its end."""
+    if loader.gradient_state.end_of_dataloader:  # Accelerate would stop accumulating.
+        loader.begin()
+    if loader.device is None:
+        return batch
+    return sys.modules["accelerate.utils"].send_to_device(batch, loader.device, non_blocking=loader._non_blocking)

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import signal
 import sys
 from collections.abc import Callable, Mapping
 from os import PathLike
@@ -14,8 +15,10 @@ from pullpush.errors import ConfigError
 from pullpush.worker.alone import announce_training_alone, is_alone, load_worker_config
 from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker.integrations.patching import replace_attribute
+from pullpush.worker.integrations.run_steps import count_run_steps, has_skipped_multiple
+from pullpush.worker.integrations.timm import is_timm_scheduler
 from pullpush.worker.torch.worker import Worker
-from pullpush.worker_status import record_config_errors, record_error
+from pullpush.worker_status import exit_if_signaled, record_config_errors, record_error
 
 # Lightning is published under two package names, whose classes are incompatible.
 if TYPE_CHECKING or "pytorch_lightning" not in sys.modules or "lightning.pytorch" in sys.modules:
@@ -47,10 +50,11 @@ class LightningCallback(Callback):
         self._options = options
         self._patches = contextlib.ExitStack()
         self._epoch_count = 0
+        self._has_epochs = True
 
     @record_config_errors()
     def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:
-        """Gives `configure_optimizers` the run's steps as `estimated_stepping_batches`."""
+        """Gives the script the run's steps as `max_steps` and `estimated_stepping_batches`."""
         if stage != "fit":
             return
         if is_alone(self._cluster_file):
@@ -63,18 +67,15 @@ class LightningCallback(Callback):
             trainer.callbacks = [part for part in trainer.callbacks if not isinstance(part, callbacks.Checkpoint)]  # type: ignore[attr-defined]
         run = load_worker_config(self._cluster_file).run
         fit_loop = trainer.fit_loop
+        self._has_epochs = (fit_loop.max_epochs or 0) > 0
         self._epoch_count = fit_loop.max_epochs = max(fit_loop.max_epochs or 1, 1)
         fit_loop.min_epochs = fit_loop.epoch_loop.min_steps = None
-        fit_loop.epoch_loop.max_steps = run.total_steps
-        # Lightning computes this read-only property from the loader's length.
-        members = {"estimated_stepping_batches": run.total_steps}
+        # The loops get no limit, because Lightning also counts steps that a scaler skips or that the worker repeats.
+        fit_loop.epoch_loop.max_steps = -1
+        self._patches.enter_context(replace_attribute(fit_loop, "_iteration_based_training", lambda _: False))
+        members = dict.fromkeys(("estimated_stepping_batches", "max_steps"), run.total_steps)  # Read-only properties.
         self._patches.callback(setattr, trainer, "__class__", type(trainer))
         trainer.__class__ = type(type(trainer).__name__, (type(trainer),), members)
-
-    def on_fit_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        """Removes `max_steps`, because Lightning also counts steps that a scaler skips or that the worker repeats."""
-        if self._epoch_count:
-            trainer.fit_loop.epoch_loop.max_steps = -1
 
     @record_config_errors()
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
@@ -82,6 +83,11 @@ class LightningCallback(Callback):
         if not self._epoch_count:
             return
         options: Any = {"epochs": self._epoch_count} | _get_scheduler_options(trainer, pl_module) | self._options
+        if options.get("scheduler_unit") == "epoch" and not self._has_epochs:
+            raise ConfigError(
+                'the scheduler has the interval "epoch", but without max_epochs the run is one epoch, so the rate '
+                'would never change; pass max_epochs, or use the interval "step"'
+            )
         declared = options.get("moving_averages", ())
         options["moving_averages"] = list(declared.items() if isinstance(declared, Mapping) else declared)
         for callback in trainer.callbacks:  # type: ignore[attr-defined]
@@ -99,6 +105,10 @@ class LightningCallback(Callback):
             self._patches.enter_context(replace_attribute(loop, name, method, trainer, worker))
         _select_loader(trainer, worker)
         _begin_epoch(trainer, worker)
+        _set_global_step(trainer, worker)
+        if worker.round is None:  # An earlier start may have left a local model as the last checkpoint.
+            for callback in _list_checkpointers(trainer):
+                _save_checkpoint(trainer, callback)
 
     def on_train_batch_end(
         self, trainer: Trainer, pl_module: LightningModule, outputs: Any, *_: Any, **__: Any
@@ -110,9 +120,13 @@ class LightningCallback(Callback):
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         """Leaves the run."""
         self._patches.close()
+        if self.worker and self.worker.round:
+            exit_if_signaled()
 
     def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
         """Leaves the run."""
+        if isinstance(exception, utilities.exceptions.SIGTERMException):
+            exception.code = 128 + signal.SIGTERM  # Lightning would exit with 0.
         record_error(exception)
         self._patches.close()
 
@@ -135,9 +149,23 @@ class _Fetcher(loops.fetchers._DataFetcher):
 
 def _begin_epoch(trainer: Trainer, worker: Worker) -> None:
     epoch = worker.begin_epoch()
-    progress: Any = trainer.fit_loop.epoch_progress.current
-    progress.processed = progress.completed = (trainer.max_epochs or 0) if epoch is None else epoch
+    _set_epoch(trainer, (trainer.max_epochs or 0) if epoch is None else epoch)
     trainer.fit_loop.max_batches = _count_epoch_batches(trainer, worker)  # For the progress bar.
+
+
+def _set_epoch(trainer: Trainer, epoch: int) -> None:
+    progress: Any = trainer.fit_loop.epoch_progress.current
+    progress.processed = progress.completed = epoch
+
+
+def _set_global_step(trainer: Trainer, worker: Worker) -> None:
+    """Sets the step counts of the trainer and its loggers. `global_step` counts the steps of every optimizer."""
+    loop = trainer.fit_loop.epoch_loop
+    loop._batches_that_stepped = step_count = count_run_steps(worker)
+    progress: Any = loop.manual_optimization.optim_step_progress
+    if trainer.lightning_module.automatic_optimization:
+        progress = loop.automatic_optimization.optim_progress.optimizer.step
+    progress.total.ready = progress.total.completed = step_count * len(trainer.optimizers)
 
 
 def _count_epoch_batches(trainer: Trainer, worker: Worker) -> int:
@@ -156,6 +184,19 @@ def _select_loader(trainer: Trainer, worker: Worker) -> None:
 
 def _prepare_epoch(prepare: Callable[[], None], trainer: Trainer, worker: Worker) -> None:
     worker.restore_frozen_parameters()  # The module's `on_train_start` may have frozen them again.
+    fit_loop, epoch = trainer.fit_loop, trainer.current_epoch
+    interval = trainer.reload_dataloaders_every_n_epochs  # type: ignore[attr-defined]
+    if interval and fit_loop._last_train_dl_reload_epoch != (reload_epoch := epoch - epoch % interval):
+        # A restarted worker requests the loaders as of the epoch in which the others did.
+        _set_epoch(trainer, reload_epoch)
+        fit_loop._last_train_dl_reload_epoch = -math.inf
+        fit_loop.setup_data()
+        if reload_epoch < epoch and trainer.check_val_every_n_epoch == 1:
+            fit_loop.epoch_loop.val_loop._last_val_dl_reload_epoch = -math.inf
+            trainer.validating = True
+            fit_loop.epoch_loop.val_loop.setup_data()
+            trainer.training = True
+        _set_epoch(trainer, epoch)
     prepare()
 
 
@@ -174,6 +215,7 @@ def _train_batch(advance: Callable[[Any], None], trainer: Trainer, worker: Worke
     fit_loop = trainer.fit_loop
     fit_loop.max_batches = max(fit_loop.max_batches, fit_loop.epoch_loop.batch_progress.current.ready + 2)
     advance(fetcher)
+    previous_round = worker.round
     if not worker.prepare_batch():
         trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = True
         if isinstance(trainer.val_check_interval, float):
@@ -181,6 +223,23 @@ def _train_batch(advance: Callable[[Any], None], trainer: Trainer, worker: Worke
     if worker.round is None:
         trainer.should_stop = True
         _replace_last_checkpoints(trainer)
+    if worker.round is not previous_round:
+        previous_step = trainer.global_step
+        _set_global_step(trainer, worker)
+        for callback in _list_checkpointers(trainer):  # A round that ended early may have skipped a checkpoint's step.
+            if has_skipped_multiple(previous_step, trainer.global_step, callback._every_n_train_steps):
+                _save_checkpoint(trainer, callback)
+
+
+def _list_checkpointers(trainer: Trainer) -> list[callbacks.ModelCheckpoint]:
+    return [callback for callback in trainer.checkpoint_callbacks if isinstance(callback, callbacks.ModelCheckpoint)]
+
+
+def _save_checkpoint(trainer: Trainer, callback: callbacks.ModelCheckpoint) -> None:
+    metrics = callback._monitor_candidates(trainer)
+    if callback.monitor is None or callback.monitor in metrics:
+        callback._save_topk_checkpoint(trainer, metrics)
+    callback._save_last_checkpoint(trainer, metrics)
 
 
 def _replace_last_checkpoints(trainer: Trainer) -> None:
@@ -188,14 +247,11 @@ def _replace_last_checkpoints(trainer: Trainer) -> None:
 
     Lightning saves a step only once, before the final commit, and `last.ckpt` only along with another file.
     """
-    for callback in trainer.checkpoint_callbacks:
-        if isinstance(callback, callbacks.ModelCheckpoint):
-            is_of_last_step = callback._last_global_step_saved == trainer.global_step and not callback.monitor
-            paths = [callback.best_model_path] * is_of_last_step + [callback.last_model_path] * (
-                callback.save_last is True
-            )
-            for path in filter(None, paths):
-                trainer.save_checkpoint(path, callback.save_weights_only)
+    for callback in _list_checkpointers(trainer):
+        is_of_last_step = callback._last_global_step_saved == trainer.global_step and not callback.monitor
+        paths = [callback.best_model_path] * is_of_last_step + [callback.last_model_path] * (callback.save_last is True)
+        for path in filter(None, paths):
+            trainer.save_checkpoint(path, callback.save_weights_only)
 
 
 def _finish_epoch(finish: Callable[[], None], trainer: Trainer, worker: Worker) -> None:
@@ -234,6 +290,7 @@ def _get_scheduler_options(trainer: Trainer, module: LightningModule) -> dict[st
             "several in a SequentialLR or a ChainedScheduler"
         )
     options: dict[str, Any] = {"scheduler": [own[0] if own else None for own in schedulers]}
-    if configs and module.automatic_optimization:  # Otherwise the module's own calls show the unit.
+    # Otherwise the module's own calls show the unit. A timm scheduler counts what `lr_scheduler_step` passes to it.
+    if configs and module.automatic_optimization and not is_timm_scheduler(configs[0].scheduler):
         options["scheduler_unit"] = configs[0].interval
     return options

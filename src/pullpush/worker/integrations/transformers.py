@@ -16,8 +16,9 @@ from pullpush.errors import ConfigError
 from pullpush.worker.alone import announce_training_alone, is_alone, load_worker_config
 from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker.integrations.patching import replace_attribute
+from pullpush.worker.integrations.run_steps import count_run_steps, has_skipped_multiple
 from pullpush.worker.torch.worker import Worker
-from pullpush.worker_status import record_config_errors
+from pullpush.worker_status import exit_if_signaled, record_config_errors
 
 _UNLIMITED_STEP_COUNT = 2**40
 _REFUSED_ARGUMENTS = {
@@ -79,7 +80,9 @@ class TrainerCallback(transformers.TrainerCallback):
         self._patches.callback(self.worker.close)
         self.worker.select_loader(objects["train_dataloader"], batches_per_step=args.gradient_accumulation_steps)
         self._patches.enter_context(replace_attribute(self._trainer, "training_step", self._report_loss))
-        state.epoch = self.worker.begin_epoch() or 0
+        self.worker.begin_epoch()
+        self._set_progress(state)
+        state.epoch = math.floor(state.epoch or 0)
 
     def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
@@ -101,17 +104,44 @@ class TrainerCallback(transformers.TrainerCallback):
                 "remove that limit, and set run.rounds and run.local_steps instead"
             )
         control.should_epoch_stop = not has_batch
-        progress = worker.round.schedule_round / worker.config.run.rounds if worker.round else 1
-        state.epoch = progress * self._epoch_count
+        previous_step = state.global_step
+        self._set_progress(state)
+        if state.global_step > previous_step:  # A round that ended early may have skipped a step with an action.
+            for action, strategy, interval in (
+                ("should_log", args.logging_strategy, state.logging_steps),
+                (
+                    "should_evaluate",
+                    state.global_step >= (args.eval_delay or 0) and args.eval_strategy,
+                    state.eval_steps,
+                ),
+                ("should_save", args.save_strategy, state.save_steps),
+            ):
+                if strategy == "steps" and has_skipped_multiple(previous_step, state.global_step, interval):
+                    setattr(control, action, True)
         if worker.round is None:
-            state.max_steps = state.global_step
             transformers.DefaultFlowCallback().on_step_end(args, state, control)
 
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
     ) -> None:
-        """Leaves the run."""
-        self._patches.close()
+        """Leaves the run. Does not return after a signal or in mid-epoch, when the module is not the final model."""
+        with self._patches:
+            if self.worker and self.worker.round:
+                exit_if_signaled()
+                self.worker.begin_epoch()  # Raises ConfigError within an epoch.
+
+    def _set_progress(self, state: TrainerState) -> None:
+        """Takes `global_step` and `epoch` from the run. The trainer's means of the loss keep their step counts."""
+        worker, trainer = self.worker, self._trainer
+        assert worker is not None
+        if difference := count_run_steps(worker) - state.global_step:
+            state.global_step += difference
+            trainer._globalstep_last_logged += difference
+            trainer._initial_global_step += difference
+        if worker.round:
+            state.epoch = worker.round.schedule_round * self._epoch_count / worker.config.run.rounds
+        else:
+            state.epoch, state.max_steps = self._epoch_count, state.global_step
 
     def _compute_limits(self, compute: Callable[..., Any], *arguments: Any) -> tuple[Any, ...]:
         """Returns an unlimited epoch length, so that a checkpoint's `global_step` skips no epoch."""
@@ -123,13 +153,22 @@ class TrainerCallback(transformers.TrainerCallback):
         self.worker.log_metrics({"loss": loss * self._trainer.args.gradient_accumulation_steps})
         return loss
 
+    def _finish_without_steps(self, options: dict[str, Any]) -> None:
+        """Evaluates and saves as after the last step, since an earlier start may have saved a local model last."""
+        trainer, flow = self._trainer, transformers.DefaultFlowCallback()
+        flow.on_step_end(trainer.args, trainer.state, trainer.control)
+        flow.on_epoch_end(trainer.args, trainer.state, trainer.control)
+        trainer.control.should_training_stop = True
+        names = "model", "trial", "epoch", "ignore_keys_for_eval", "start_time"
+        trainer._maybe_log_save_evaluate(trainer._tr_loss, None, **{name: options[name] for name in names})
+
     def _run_epoch(self, run_epoch: Callable[..., None], **options: Any) -> None:
         worker = self.worker
         assert worker is not None
         assert self._trainer.model is not None
         self._trainer.model.train()  # A pretrained or just evaluated model would be in evaluation mode until its step.
         if (epoch := worker.begin_epoch()) is None or not worker.prepare_batch():
-            self._trainer.control.should_training_stop = True
+            self._finish_without_steps(options)
             return
         options |= {
             "epoch": epoch,

@@ -1,0 +1,30 @@
+"""A loop with Accelerate's prepared objects as a worker."""
+
+import torch
+from accelerate import Accelerator
+from accelerate.state import AcceleratorState, GradientState
+from torch.utils.data import DataLoader
+
+from pullpush import Worker
+from pullpush.config import RunSettings
+from pullpush.worker import alone
+
+
+def test_validation_that_leaves_its_loader_at_the_end_keeps_the_accumulation(monkeypatch, request):
+    """WRONG-1059"""
+    monkeypatch.setattr(alone, "_RUN", RunSettings(rounds=2, local_steps=2))
+    request.addfinalizer(GradientState._reset_state)
+    request.addfinalizer(lambda: AcceleratorState._reset_state(reset_partial_state=True))
+    accelerator = Accelerator(cpu=True, gradient_accumulation_steps=4)
+    model = torch.nn.Linear(2, 1)
+    loaders = [DataLoader(torch.ones(8, 2), batch_size) for batch_size in (1, 8)]
+    model, optimizer, loader, validation = accelerator.prepare(model, torch.optim.SGD(model.parameters()), *loaders)
+    has_stepped = []
+    for _, batches in Worker(model, optimizer, epochs=2).iterate_epochs(loader, batches_per_step=4):
+        for inputs in batches:
+            with accelerator.accumulate(model):
+                accelerator.backward(model(inputs).sum())
+                optimizer.step()
+                has_stepped.append(accelerator.sync_gradients)
+        next(iter(validation))
+    assert has_stepped == [False, False, False, True] * 4
