@@ -9,7 +9,7 @@ import pytest
 import torch
 from torch import nn
 
-from harness.torch_training import create_classifier, start_cluster
+from harness.torch_training import create_classifier, read_state_dict, start_cluster
 from pullpush import Worker
 from pullpush.errors import ConfigError
 from pullpush.launcher.initial_model import write_initial_model
@@ -94,3 +94,29 @@ torch.distributed.init_process_group("gloo", rank=0, world_size=4)
     result = run_as_second_worker(tmp_path, script)
     assert result.stdout.splitlines() == ["0 1 1 2"] * 2
     assert "start it with `torchrun --standalone --nproc-per-node 4`" in result.stderr
+
+
+@pytest.fixture
+def single_rank_group():
+    torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+    yield
+    torch.distributed.destroy_process_group()
+
+
+def test_nested_wrappers_of_one_rank_keep_the_tensor_names_and_allow_unfreezing(tmp_path, single_rank_group):
+    """WRONG-1108, HANG-1102"""
+    model = nn.Sequential(nn.Sequential(backbone := nn.Linear(2, 2), nn.Linear(2, 2)), nn.Linear(2, 2))
+    wrappers = nn.Sequential(*map(nn.parallel.DistributedDataParallel, model))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    has_gradient = []
+    with (
+        start_cluster(tmp_path, model, rounds=2, local_steps=2) as cluster,
+        Worker(wrappers, optimizer, cluster.config.path, index=0, unfreeze={backbone: 1}) as worker,
+    ):
+        for inputs in worker.iterate([torch.ones(1, 2)]):
+            optimizer.zero_grad()
+            wrappers(inputs).sum().backward()
+            has_gradient.append(backbone.weight.grad is not None)
+            optimizer.step()
+        torch.testing.assert_close(read_state_dict(cluster), model.state_dict(), atol=0, rtol=0)
+    assert has_gradient == [False, False, True, True]

@@ -274,3 +274,20 @@ def test_trial_step_and_checkpoint_of_a_restarted_worker_are_discarded(tmp_path)
                 torch.testing.assert_close(model.state_dict(), read_state_dict(cluster), atol=0, rtol=0)
                 take_step(model, optimizer, batch)
                 next(batches, None)
+
+
+def test_own_checkpoint_is_accepted_after_a_restart_in_the_first_round(tmp_path):
+    """HANG-1103"""
+    checkpoint = None
+    with start_cluster(tmp_path, create_classifier(), rounds=1, local_steps=5) as cluster:
+        for _ in range(2):
+            model = create_classifier()
+            optimizer = torch.optim.SGD(model.parameters(), 0.1)
+            with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+                model.load_state_dict(checkpoint or model.state_dict())
+                for batch in worker.iterate(create_batches(5)):
+                    take_step(model, optimizer, batch)
+                    if checkpoint is None:
+                        checkpoint = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+                        break
+        torch.testing.assert_close(read_state_dict(cluster), model.state_dict(), atol=0, rtol=0)

@@ -1,5 +1,6 @@
 """Finds the ranks that form this worker, and refuses those whose models would not stay equal."""
 
+import copy
 import ctypes
 import functools
 import os
@@ -28,9 +29,19 @@ _MAX_WEIGHT_DIFFERENCE = 1e-4
 
 
 def unwrap_model(model: nn.Module) -> nn.Module:
-    """Returns the module inside DistributedDataParallel, whose tensor names are the run's."""
+    """Returns the module without any DistributedDataParallel, whose tensor names are the run's.
+
+    A container of wrappers is replaced by a shallow copy, since the script still calls the wrappers through it.
+    """
     uncompiled = getattr(model, "_orig_mod", model)
-    return uncompiled.module if isinstance(uncompiled, DistributedDataParallel) else model
+    if isinstance(uncompiled, DistributedDataParallel):
+        return unwrap_model(uncompiled.module)
+    if not any(isinstance(module, DistributedDataParallel) for module in uncompiled.modules()):
+        return model
+    container: nn.Module = copy.copy(uncompiled)
+    children = uncompiled._modules.items()
+    container._modules = {name: None if child is None else unwrap_model(child) for name, child in children}
+    return container
 
 
 def connect_ranks(model: nn.Module, index: int | None) -> Ranks:
@@ -85,9 +96,16 @@ def check_rank_support(
 
 
 def check_unwrapped(model: nn.Module) -> None:
-    """Raises ConfigError if the script has wrapped the model of a single-process worker."""
+    """Raises ConfigError if a single-process worker's model has a wrapper of several ranks.
+
+    A wrapper of one rank, which Accelerate creates from the launcher's WORLD_SIZE, becomes a pass-through. It would
+    otherwise fail on a parameter without a gradient.
+    """
     if _find_wrappers(model):
         raise ConfigError(f"the ranks would join as separate workers; {_ADVICE}")
+    for wrapper in _find_wrappers(model, min_rank_count=1):
+        if not wrapper.static_graph:  # A static graph needs the reduction, and allows unused parameters.
+            wrapper.require_backward_grad_sync = False
 
 
 def fix_summation_order(model: nn.Module) -> None:
@@ -144,13 +162,15 @@ def _check_single_process() -> None:
             )
 
 
-def _find_wrappers(model: nn.Module) -> list[DistributedDataParallel]:
-    if not (distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1):
+def _find_wrappers(model: nn.Module, min_rank_count: int = 2) -> list[DistributedDataParallel]:
+    has_process_group = distributed.is_available() and distributed.is_initialized()
+    if not has_process_group or distributed.get_world_size() < min_rank_count:
         return []
     # A module has no reference to its wrapper, and a script may pass either of them.
     parameter_ids = set(map(id, model.parameters()))
     return [
         wrapper
         for wrapper in find_instances(DistributedDataParallel)
-        if not parameter_ids.isdisjoint(map(id, wrapper.parameters())) and wrapper.process_group.size() > 1
+        if not parameter_ids.isdisjoint(map(id, wrapper.parameters()))
+        and wrapper.process_group.size() >= min_rank_count
     ]

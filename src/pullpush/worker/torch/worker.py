@@ -30,9 +30,10 @@ from pullpush.worker.torch.class_names import find_class_labels
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.distributed import check_rank_support, check_unwrapped, connect_ranks, unwrap_model
 from pullpush.worker.torch.gradient_averaging import attach_gradient_averaging
+from pullpush.worker.torch.initial_values import InitialValueCheck
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.loop_record import LoopRecord
-from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
+from pullpush.worker.torch.model_checks import check_ownership
 from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.moving_averages import Average, MovingAverages
 from pullpush.worker.torch.optimizer_group import combine_optimizers, list_members
@@ -159,7 +160,10 @@ class Worker:
             stack.pop_all()
         arrays = self.array_worker.arrays if ranks.is_first else create_arrays(manifest, algorithm)
         self._class_labels = None if class_names is None else list(enumerate(map(str, class_names)))
-        self._initial_samples = sample_parameters(model) if joined_round == 0 else None
+        start_path = None
+        if not (self.is_replay or is_alone(cluster_file)):
+            start_path = select_worker_state_directory(self.config) / "starts" / f"worker-{self.index}.{ranks.rank}"
+        self._initial_check = InitialValueCheck(model, start_path, manifest.run_id) if joined_round == 0 else None
         seeds = Seeds(manifest.seed, self.index, ranks.rank, ranks.count)
         self._data = DataOrder(seeds, self.config.run, is_audited=self.is_replay or algorithm.rule == "audited")
         self._data.starts_at_pass_end = manifest.run_id == SELF_TEST_RUN_ID
@@ -331,7 +335,7 @@ class Worker:
             return
         if self._ranks.count == 1:
             check_unwrapped(self._model)
-        if self._initial_samples and not self._local_round.has_trial_step:
-            check_initial_values(self._model, self._initial_samples)
+        if self._initial_check and not self._local_round.has_trial_step:
+            self._initial_check.check_values()
         self._driver.begin_round()
         self.restore_frozen_parameters()
