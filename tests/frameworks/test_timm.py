@@ -50,3 +50,16 @@ def test_scheduler_that_does_not_fit_the_run_is_refused(create_scheduler, name, 
     model, optimizer, scheduler = create_scheduler(name, 300)
     with pytest.raises(ConfigError, match=message):
         Worker(model, optimizer, scheduler=scheduler)
+
+
+def test_stated_unit_overrides_t_in_epochs(create_scheduler):
+    """WRONG-1058"""
+    model, optimizer, scheduler = create_scheduler("multistep", 24, decay_milestones=[19], warmup_lr=0.1)
+    with pytest.raises(ConfigError, match=r"decay begins at .*scheduler_unit="):
+        Worker(model, optimizer, scheduler=scheduler)
+    rates = []
+    for _ in Worker(model, optimizer, scheduler=scheduler, scheduler_unit="step").iterate([None]):
+        rates.append(optimizer.param_groups[0]["lr"])
+        optimizer.step()
+        scheduler.step(len(rates))
+    assert rates == pytest.approx([0.1] * 18 + [0.01] * 6)

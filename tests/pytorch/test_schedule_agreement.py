@@ -132,8 +132,9 @@ class LinearDecay(schedulers.LRScheduler):
 
 
 def create_function_phase(optimizer, value):
-    parts = [schedulers.ConstantLR(optimizer, 0.5, 50), schedulers.LambdaLR(optimizer, lambda step: 1 - step / value)]
-    return schedulers.SequentialLR(optimizer, parts, [50])
+    warm_up = schedulers.ConstantLR(optimizer, 0.5, 50)
+    decay = schedulers.LambdaLR(optimizer, lambda step: 1 - step / (value - 50))
+    return schedulers.SequentialLR(optimizer, [warm_up, decay], [50])
 
 
 SCHEDULE_FAMILIES = {

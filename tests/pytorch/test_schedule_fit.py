@@ -1,5 +1,6 @@
 """A scheduler of the wrong length or unit is refused, also as a part of another."""
 
+import contextlib
 import math
 
 import pytest
@@ -125,3 +126,34 @@ def test_scheduler_is_refused_in_the_launchers_first_run_of_the_script(tmp_path,
         with pytest.raises(ConfigError, match="length is 1,000"):
             Worker(model, optimizer, cluster.config.path, scheduler=create_chain(optimizer, 1000), index=0)
     assert not (tmp_path / "captured.safetensors").exists()
+
+
+class FormulaScheduler(schedulers.LRScheduler):
+    def __init__(self, optimizer, function):
+        self.function = function
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate * self.function(self.last_epoch) for rate in self.base_lrs]
+
+
+@pytest.mark.parametrize("scheduler_class", [schedulers.LambdaLR, FormulaScheduler])
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [
+        (lambda step: min(step / 20, (1 + math.cos(math.pi * step / 16_000)) / 2), r"decay ends at about 1[56],"),
+        (lambda step: max(0.1, 1 - step / 4000), "decay ends at about 3,6"),
+        (lambda step: 0.1 ** (step // 3000), "decay begins at about 3,0"),
+        (lambda step: 0.1 ** (step // 30), "decay has multiplied the rate by 0.001 at 100"),
+        (lambda step: (1 + math.cos(math.pi * step / 1400)) / 2, None),
+        (lambda step: 1 - step / 1000, None),
+        (lambda step: min(step / 600, (600 / (step + 1)) ** 0.5), None),
+        (lambda step: 0.9995**step, None),
+        (lambda step: 0.1 ** ((step >= 500) + (step >= 5000)), None),
+        (lambda step: 1 - step % 100 / 100, None),
+    ],
+)
+def test_schedule_is_judged_by_its_values(scheduler_class, function, message):
+    """WRONG-1058"""
+    with pytest.raises(ConfigError, match=message) if message else contextlib.nullcontext():
+        select_unit(scheduler_class(create_optimizer(), function), "step", RunLength(20, 50))

@@ -308,7 +308,7 @@ def test_function_whose_decay_ends_at_a_floor_with_the_last_step_counts_steps(ge
 
 @pytest.mark.parametrize("get_factor", [lambda step: 0.995**step, lambda step: 0.1 ** (step // 200)])
 def test_function_that_decays_only_beyond_the_last_round_is_refused(get_factor):
-    with pytest.raises(ConfigError, match="as if sized in steps"):
+    with pytest.raises(ConfigError, match=r"as if sized in steps|decay begins at about 20\d"):
         start_schedule(get_factor)
 
 

@@ -39,9 +39,12 @@ class LocalWork:
 
     step_count: int
     learning_rate_sums: dict[str, float]
+    """The divisors of the drift correction: see `StepHooks.floor_rate_sums`."""
     schedule_digest: str
     batch_norm: BatchNormReport | None
     clipped_step_count: int
+    actual_rate_sums: dict[str, float]
+    """The sums without that floor, for the metrics."""
 
 
 class LocalRound:
@@ -242,7 +245,9 @@ class LocalRound:
             self._arrays.parameters[0] = np.nan
         step_count = self._batch_norm.count_claimed_steps(self.round, self.step_count)
         rate_sums = self._steps.get_learning_rate_sums()
-        return LocalWork(step_count, rate_sums, self._schedule.compute_digest(), report, clipped_step_count)
+        floored_sums = self._steps.floor_rate_sums(rate_sums)
+        digest = self._schedule.compute_digest()
+        return LocalWork(step_count, floored_sums, digest, report, clipped_step_count, rate_sums)
 
     def encode_upload(self, work: LocalWork) -> list[Bytes]:
         """Returns the slices that `ArrayWorker.finish_round` would upload, for a caller that has no `ArrayWorker`."""

@@ -63,7 +63,7 @@ class RoundDriver:
             batch_norm=work.batch_norm,
             clipped_step_count=work.clipped_step_count,
             replay=claim,
-            metrics=self.metrics.take_means(work.learning_rate_sums, work.step_count),
+            metrics=self.metrics.take_means(work.actual_rate_sums, work.step_count),
             on_encoded=self._prepare_next_round,
         )
         self._local_round.apply_outcome(outcome)

@@ -40,6 +40,7 @@ from pullpush.worker.torch.scheduler_parts import (
     restore_rates,
 )
 from pullpush.worker.torch.tensors import get_learning_rate
+from pullpush.worker_status import record_config_errors
 
 _MAX_IRREGULAR_STEP_COUNT = 8
 _MAX_MISSING_CALL_FRACTION = 0.02
@@ -95,6 +96,7 @@ class Schedule:
         self._group_count = len(optimizer.param_groups)
         self._peak_rates: list[float] = []
         self._round_factor = 1.0
+        self._rate_ratios: dict[int, list[float]] = {}
         self._description: list[str] | None = None
         self._options: list[dict[str, float]] = []
         self._scheduler_class: Any = type(scheduler)
@@ -121,6 +123,7 @@ class Schedule:
         return self._scheduler is not None and len(self._optimizer.param_groups) > self._group_count
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
+    @record_config_errors()
     def adopt_new_groups(self) -> None:
         """Applies the schedule's function to the added groups. Raises ConfigError under a torch scheduler."""
         if not self.has_new_groups:
@@ -145,6 +148,22 @@ class Schedule:
     def get_peak_rates(self) -> list[float]:
         """Returns each group's highest rate up to the current position, regardless of when this worker started."""
         return list(map(max, itertools.zip_longest(read_rates(self._optimizer), self._peak_rates, fillvalue=0.0)))
+
+    def get_rate_ratios(self, decay: float) -> list[float]:
+        """Call after a round's steps. Returns each group's ratio of the highest later rate to this round's, or [].
+
+        Rates are means over a round, and each further round multiplies a later rate by `decay`. The first call steps
+        the scheduler through the rest of the run.
+        """
+        if not (self._scheduler and self._unit):
+            return []
+        if len(self._rate_ratios.get(self._schedule_round, ())) != len(self._optimizer.param_groups):
+            rates = self._preview_rates(self._scheduler)
+            later_peaks = np.zeros(rates.shape[1])
+            for index, own in reversed(list(enumerate(rates, self._schedule_round))):
+                self._rate_ratios[index] = np.divide(later_peaks, own, np.zeros_like(own), where=own > 0).tolist()
+                later_peaks = np.maximum(own, decay * later_peaks)
+        return self._rate_ratios[self._schedule_round]
 
     def begin_round(self, schedule_round: int) -> None:
         """Sets the rates for the first step of a round, which may be the current round again."""
@@ -355,14 +374,13 @@ class Schedule:
         """Replays the schedule from `initial_value` or `initial_lr`, returns the options and peaks, and undoes it."""
         position, counters = self._position, read_counters(scheduler)
         result: tuple[list[dict[str, float]], list[float]] = [], []
-        attributes = [(vars(part), dict(vars(part))) for part in list_parts(scheduler)]  # A state dict may omit some.
         self._save_round_state(scheduler)
-        for group in self._optimizer.param_groups:
-            if initial_value is None:
-                assign_options(group, {RATE_NAME: float(group.get("initial_lr", group["lr"]))})
-            else:
-                assign_options(group, dict.fromkeys(read_options(group), initial_value))
-        with warnings.catch_warnings(action="ignore"), contextlib.suppress(Exception):
+        with self._undo_changes(scheduler):
+            for group in self._optimizer.param_groups:
+                if initial_value is None:
+                    assign_options(group, {RATE_NAME: float(group.get("initial_lr", group["lr"]))})
+                else:
+                    assign_options(group, dict.fromkeys(read_options(group), initial_value))
             self._reset_position(scheduler, -1)
             self._advance_scheduler(0)
             if initial_value is None:
@@ -371,11 +389,40 @@ class Schedule:
             self._advance_scheduler(position)
             if counters <= read_counters(scheduler):
                 result = [read_options(group) for group in self._optimizer.param_groups], self._peak_rates
+        return result
+
+    def _preview_rates(self, scheduler: LRScheduler) -> Array:
+        """Returns the mean rate by [round, group] from the current round on; 0 from where the scheduler fails."""
+        rounds = range(self._schedule_round, max(self._length.rounds, self._schedule_round + 1))
+        means = np.zeros((len(rounds), len(self._optimizer.param_groups)))
+        round_length = self._length.local_steps if self._unit == "step" else 1
+        with self._undo_changes(scheduler):
+            self._repeat_round(scheduler)
+            for index, schedule_round in enumerate(rounds):
+                first, rates = self._length.locate(schedule_round, self._unit), []
+                for position in range(first, first + round_length):
+                    for _ in range(self._position, position):
+                        self._scheduler_class.step(scheduler)
+                    self._position = position
+                    rates.append(read_rates(self._optimizer))
+                means[index] = np.mean(rates, axis=0)
+        return np.nan_to_num(means, posinf=0)
+
+    @contextlib.contextmanager
+    def _undo_changes(self, scheduler: LRScheduler) -> Iterator[None]:
+        """Restores the scheduler and the groups' options after the block, and suppresses its warnings and errors."""
+        attributes = [(vars(part), dict(vars(part))) for part in list_parts(scheduler)]  # A state dict may omit some.
+        round_state = self._round_state
+        self._save_round_state(scheduler)
+        current_state, self._round_state = self._round_state, round_state
+        with warnings.catch_warnings(action="ignore"), contextlib.suppress(Exception):
+            yield
         for current, saved in attributes:
             current.clear()
             current.update(saved)
+        self._round_state = current_state
         self._restore_round_state(scheduler)
-        return result
+        self._round_state = round_state
 
     def _save_round_state(self, scheduler: LRScheduler) -> None:
         """Saves the state at the start of a round, because a scheduler cannot step back when that round is repeated."""
@@ -431,9 +478,10 @@ class Schedule:
         if self._is_ignoring_calls:
             return
         if (arguments or options) and self._is_inferred:
-            raise ConfigError(
-                f"the loop calls scheduler.step() with an argument, whose unit is unknown; {_UNIT_ADVICE}"
-            )
+            with record_config_errors():
+                raise ConfigError(
+                    f"the loop calls scheduler.step() with an argument, whose unit is unknown; {_UNIT_ADVICE}"
+                )
         self._call_count += 1
 
     def _advance_scheduler(self, position: int) -> None:

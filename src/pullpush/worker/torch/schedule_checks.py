@@ -17,8 +17,8 @@ Scheduler = LRScheduler | Callable[[int], float]
 
 _PLATEAU_MESSAGE = "ReduceLROnPlateau follows a local metric, so workers would disagree; use a fixed schedule"
 _SIZE_ADVICE = (
-    "size the scheduler from pullpush.load_worker_config().run or pass the epochs that it counts as epochs=, or, if "
-    "this is intended, pass a function as scheduler="
+    "size the scheduler from pullpush.load_worker_config().run, or state what it counts with scheduler_unit= or "
+    "epochs=, or, if this is intended, pass a function as scheduler="
 )
 
 
@@ -71,7 +71,8 @@ def select_unit(scheduler: Scheduler | None, unit: SchedulerUnit | None, length:
         return "step"
     if unit:
         check_fit(scheduler, unit, length, is_explicit=True)
-    elif (mismatch := find_mismatch(scheduler, coarse_count)) and find_mismatch(scheduler, step_count):
+    elif (mismatch := find_mismatch(scheduler, coarse_count)) and (other := find_mismatch(scheduler, step_count)):
+        mismatch += "" if other == mismatch else f" (if it counts steps, {other})"
         raise ConfigError(
             f"{mismatch}, but the run has {coarse_count:,} {length.coarse_unit}s and {step_count:,} steps; "
             f"{_SIZE_ADVICE}"

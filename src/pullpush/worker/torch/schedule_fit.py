@@ -3,15 +3,21 @@
 A scheduler does not fit if a cosine or one-cycle schedule ends before the run or its next phase; if a decay ends, or a
 stepwise decay begins, beyond 1.5 times the run's length; if a warm-up or a phase's start lies beyond the run's end; if
 the rate is zero for more than the last tenth of the run; or if, in the first tenth, a stepwise or exponential decay
-reaches 1%, or a linear decay or a `LambdaLR` reaches a floor below half of its peak.
+reaches 1%, or a linear decay reaches a floor below half of its peak.
+
+The same limits apply to the sampled values of a `LambdaLR`, and of a script's own class whose rate is a function of its
+position.
 """
 
 import contextlib
 import itertools
+from collections.abc import Callable
 
 import numpy as np
 from torch.optim import lr_scheduler as schedulers
 from torch.optim.lr_scheduler import LRScheduler
+
+from pullpush.worker.torch.scheduler_parts import compute_factor, create_factor_function
 
 MIN_RATE = -1e-9
 """A rate that decays to zero can be negative by a rounding error."""
@@ -25,6 +31,10 @@ _MIN_EARLY_FACTOR = 0.011
 _MAX_FLOOR_FRACTION = 0.5
 """A decay that ends within _EARLY_FRACTION of the run must stay above this part of its peak."""
 _SAMPLE_COUNT = 201
+_MAX_SAMPLED_LENGTH_FACTOR = 10_000
+"""How many run lengths are searched for the end of a decay. It covers a length in steps under a count of rounds."""
+_UNDERFLOW_FACTOR = 1e-30
+"""Only an exponential decay has a positive factor below this, and it reaches zero by underflow."""
 
 
 def get_length(scheduler: LRScheduler) -> int | None:
@@ -78,10 +88,12 @@ def find_mismatch(scheduler: LRScheduler, run_length: int, phase: range | None =
             if mismatch := find_mismatch(part, run_length, phase):
                 return mismatch
         return None
-    if isinstance(scheduler, schedulers.LambdaLR):
-        return _find_function_mismatch(scheduler, run_length, phase)
-    if (length := get_length(scheduler)) is not None:
+    is_lambda = isinstance(scheduler, schedulers.LambdaLR)
+    if not is_lambda and (length := get_length(scheduler)) is not None:
         return _find_length_mismatch(scheduler, length, run_length, phase)
+    if get_factor := create_factor_function(scheduler):
+        mismatch = _find_function_mismatch(get_factor, run_length, phase)
+        return mismatch and f"{type(scheduler).__name__}'s {mismatch}"
     return _find_unbounded_mismatch(scheduler, run_length, phase) if phase.stop == run_length else None
 
 
@@ -134,28 +146,52 @@ def _find_unbounded_mismatch(scheduler: LRScheduler, run_length: int, phase: ran
     return None
 
 
-def _find_function_mismatch(scheduler: schedulers.LambdaLR, run_length: int, phase: range) -> str | None:
+def _find_function_mismatch(get_factor: Callable[[int], float], run_length: int, phase: range) -> str | None:
     positions = np.unique(np.linspace(0, len(phase) - 1, _SAMPLE_COUNT).astype(int))
-    factors = np.array([_get_factor(scheduler, int(position)) for position in positions])
+    factors = np.array([get_factor(int(position)) for position in positions])
     is_invalid = np.isnan(factors) | (factors < MIN_RATE)
     if is_invalid.any():
         index = is_invalid.argmax()
-        return f"LambdaLR's factor is {factors[index]:.3g} at {phase.start + positions[index]:,}"
+        return f"factor is {factors[index]:.3g} at {phase.start + positions[index]:,}"
     if phase.stop < run_length or not factors.any():
         return None
     end = phase.start + int(positions[np.flatnonzero(factors)[-1]]) + 1
     if _exceeds_zero_rate_limit(run_length - end, run_length):
-        return f"LambdaLR's factor is 0 from about {end:,} on"
+        return f"factor is 0 from about {end:,} on"
     if len(factors) > 2 and (np.diff(factors) > 0).all():
-        return f"LambdaLR's warm-up has not ended at {run_length - 1:,}"
-    return _find_early_end(scheduler, run_length, phase)
+        return f"warm-up has not ended at {run_length - 1:,}"
+    return _find_early_end(get_factor, run_length, phase) or _find_late_end(get_factor, run_length, phase)
 
 
-def _find_early_end(scheduler: schedulers.LambdaLR, run_length: int, phase: range) -> str | None:
-    """Detects a decay that ends early at a floor, or a cosine that rises again after its end."""
+def _find_late_end(get_factor: Callable[[int], float], run_length: int, phase: range) -> str | None:
+    """Detects a decay that begins beyond the length limit, or that ends there and is less than half done in the run."""
+    limit = _MAX_LENGTH_FACTOR * run_length + 1 - phase.start
+    positions = np.geomspace(len(phase), _MAX_SAMPLED_LENGTH_FACTOR * run_length, 5 * _SAMPLE_COUNT)
+    positions = np.unique(positions.round().astype(int)) - 1
+    peak = max(get_factor(int(position)) for position in np.linspace(0, len(phase) - 1, _SAMPLE_COUNT))
+    factors = [get_factor(len(phase) - 1)]
+    with contextlib.suppress(Exception):  # The function need not be defined beyond the run.
+        for position in positions[1:]:
+            factor = max(get_factor(int(position)), 0)
+            if factor > factors[-1] and factors[-1] < max(factors):  # A restart, or a cosine beyond its end.
+                break
+            factors.append(factor)
+    if not len(falls := np.flatnonzero(np.diff(factors) < 0)):
+        return None
+    if factors[0] >= peak and positions[falls[0]] >= limit:
+        return f"decay begins at about {phase.start + positions[falls[0] + 1]:,}"
+    end, floor = positions[falls[-1] + 1], min(factors[falls[0] :])
+    has_end = end < positions[-1] / 2 and not any(0 < factor < _UNDERFLOW_FACTOR for factor in factors)
+    if has_end and end > limit and factors[0] > (peak + floor) / 2:
+        return f"decay ends at about {phase.start + end:,}"
+    return None
+
+
+def _find_early_end(get_factor: Callable[[int], float], run_length: int, phase: range) -> str | None:
+    """Detects a decay that is over early, or a cosine that rises again after its end."""
     # Evenly spaced samples would miss a decay that is sized in rounds and counts steps.
     positions = np.unique(np.geomspace(1, len(phase), 5 * _SAMPLE_COUNT).round().astype(int)) - 1
-    factors = np.array([_get_factor(scheduler, int(position)) for position in positions])
+    factors = np.array([get_factor(int(position)) for position in positions])
     slopes = np.diff(factors)
     if not (slopes < 0).any():
         return None
@@ -164,18 +200,20 @@ def _find_early_end(scheduler: schedulers.LambdaLR, run_length: int, phase: rang
     if len(rises) == 0:
         end = phase.start + int(positions[np.flatnonzero(slopes)[-1] + 1])
         if _is_early_floor(end, factors[-1] / factors[peak_index], run_length):
-            return f"LambdaLR's factor stays at {factors[-1]:.3g} from about {end:,} on"
+            return f"factor stays at {factors[-1]:.3g} from about {end:,} on"
+        early_position = int(_EARLY_FRACTION * len(phase))
+        early_factor = get_factor(early_position) / factors[peak_index]
+        if early_position > positions[peak_index] and early_factor < _MIN_EARLY_FACTOR:
+            return f"decay has multiplied the rate by {early_factor:.2g} at {phase.start + early_position:,}"
         return None
     end = int(positions[peak_index + rises[0]])
     distance = max(1, (end - int(positions[peak_index])) // 10)
     if end + 2 * distance >= len(phase) or not _exceeds_zero_rate_limit(len(phase) - end, run_length):
         return None
-    before, after, later = (
-        _get_factor(scheduler, end + multiple * distance) - _get_factor(scheduler, end) for multiple in (-1, 1, 2)
-    )
+    before, after, later = (get_factor(end + multiple * distance) - get_factor(end) for multiple in (-1, 1, 2))
     # A cosine is symmetric and quadratic around its minimum, unlike a restart or a triangular cycle.
     if before / 2 < after < 2 * before and later > 2.5 * after:
-        return f"LambdaLR's cosine ends at about {phase.start + end:,} and then rises again"
+        return f"cosine ends at about {phase.start + end:,} and then rises again"
     return None
 
 
@@ -188,16 +226,16 @@ def _has_decay_end(scheduler: schedulers.LambdaLR, run_length: int) -> bool:
     with contextlib.suppress(Exception):  # A function that is sized in another unit need not be defined here.
         # Evenly spaced samples of a periodic function can look like a single decay.
         positions = np.geomspace(1, run_length, _SAMPLE_COUNT).round()
-        factors = np.array([_get_factor(scheduler, int(position)) for position in positions])
+        factors = np.array([compute_factor(scheduler, int(position)) for position in positions])
         if not (np.diff(factors[factors.argmax() :]) <= 0).all():
             return False
         last, drop = factors[-1], factors.max() - factors[-1]
-        if _get_factor(scheduler, run_length // 2) - last <= 0.1 * drop:
+        if compute_factor(scheduler, run_length // 2) - last <= 0.1 * drop:
             return False
         if abs(last) < 1e-9:
             return True
         # Unlike an inverse square root, a decay with an end does not fall much further.
-        return bool(_get_factor(scheduler, int(_MAX_LENGTH_FACTOR * run_length)) > last - 0.01 * drop)
+        return bool(compute_factor(scheduler, int(_MAX_LENGTH_FACTOR * run_length)) > last - 0.01 * drop)
     return False
 
 
@@ -209,19 +247,14 @@ def find_late_decay(scheduler: LRScheduler, rounds: int, local_steps: int) -> st
         return None
     with contextlib.suppress(Exception):  # A function that is sized in rounds need not be defined here.
         positions = np.linspace(0, _MAX_LENGTH_FACTOR * rounds + 1, _SAMPLE_COUNT)
-        early = np.array([_get_factor(scheduler, int(position)) for position in positions])
+        early = np.array([compute_factor(scheduler, int(position)) for position in positions])
         early_drop = (np.maximum.accumulate(early) - early).max()
         positions = np.linspace(0, rounds * local_steps - 1, _SAMPLE_COUNT)
-        factors = np.array([_get_factor(scheduler, int(position)) for position in positions])
+        factors = np.array([compute_factor(scheduler, int(position)) for position in positions])
         drop = (np.maximum.accumulate(factors) - factors).max()
         if factors.min() >= MIN_RATE and drop > 0.25 * factors.max() and early_drop < 0.2 * drop:
             return f"LambdaLR's factor falls mostly after {int(_MAX_LENGTH_FACTOR * rounds):,}, as if sized in steps"
     return None
-
-
-def _get_factor(scheduler: schedulers.LambdaLR, position: int) -> float:
-    """Returns the largest factor of any group, since a single group may stop early."""
-    return max(float(function(position)) for function in scheduler.lr_lambdas)
 
 
 def _exceeds_zero_rate_limit(zero_rate_count: int, run_length: int) -> bool:

@@ -41,8 +41,7 @@ class ScheduleGroup:
                 check_scheduler(optimizer, scheduler, unit)
                 own_unit = unit
                 if is_timm_scheduler(scheduler):
-                    is_coarse = scheduler.t_in_epochs
-                    own_unit = ("round" if unit == "round" else length.coarse_unit) if is_coarse else "step"
+                    own_unit = unit or (length.coarse_unit if scheduler.t_in_epochs else "step")
                     scheduler = stack.enter_context(convert_scheduler(scheduler, length.count(own_unit), own_unit))
                 self.members.append(Schedule(optimizer, scheduler, own_unit, *length))
                 stack.callback(self.members[-1].close)

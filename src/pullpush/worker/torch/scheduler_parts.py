@@ -1,11 +1,14 @@
 """Reads the position and the rates of a torch scheduler, which may hold other schedulers."""
 
+import contextlib
 import copy
 import inspect
+from collections.abc import Callable
+from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
-from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, SequentialLR
+from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, SequentialLR
 
 from pullpush.worker.torch.group_options import assign_rates
 
@@ -70,11 +73,40 @@ def compute_first_rates(scheduler: LRScheduler, rates: list[Any] | None = None) 
         return rates
     if len(list_parts(scheduler)) > 1 or _has_custom_step(scheduler) or type(scheduler).get_lr is LRScheduler.get_lr:
         return None
+    return _compute_rates(scheduler, rates, _is_initial=True)
+
+
+def _compute_rates(scheduler: LRScheduler, previous_rates: list[Any], **attributes: object) -> list[Any]:
+    """Calls `get_lr` of a copy of the scheduler that has `attributes`."""
     duplicate: Any = copy.copy(scheduler)
-    initial_groups = [group | {"lr": rate} for group, rate in zip(groups, rates, strict=True)]
-    duplicate.optimizer = SimpleNamespace(**vars(scheduler.optimizer) | {"param_groups": initial_groups})
-    duplicate._is_initial = duplicate._get_lr_called_within_step = True
+    groups = [
+        group | {"lr": rate} for group, rate in zip(scheduler.optimizer.param_groups, previous_rates, strict=True)
+    ]
+    duplicate.optimizer = SimpleNamespace(**vars(scheduler.optimizer) | {"param_groups": groups})
+    vars(duplicate).update(attributes, _get_lr_called_within_step=True)
     return list(duplicate.get_lr())
+
+
+def compute_factor(scheduler: LRScheduler, position: int, previous_factor: float = 1.0) -> float:
+    """Returns the largest factor of any group, since a single group may stop early."""
+    if isinstance(scheduler, LambdaLR):
+        return max(float(function(position)) for function in scheduler.lr_lambdas)
+    rates = [previous_factor * rate for rate in scheduler.base_lrs]
+    rates = _compute_rates(scheduler, rates, last_epoch=position, _step_count=position + 1, _is_initial=False)
+    return max(float(rate / (base or 1)) for rate, base in zip(rates, scheduler.base_lrs, strict=True))
+
+
+def create_factor_function(scheduler: LRScheduler) -> Callable[..., float] | None:
+    """Returns `compute_factor` for a LambdaLR or a script's own class, if the position alone determines the rate."""
+    function = partial(compute_factor, scheduler)
+    if isinstance(scheduler, LambdaLR):
+        return function
+    is_custom = type(scheduler).get_lr.__module__ != LRScheduler.__module__
+    if is_custom and len(list_parts(scheduler)) == 1 and not _has_custom_step(scheduler):
+        with contextlib.suppress(Exception):
+            positions = [2**exponent for exponent in range(24)]
+            return function if all(function(position) == function(position, 0.5) for position in positions) else None
+    return None
 
 
 def get_position(scheduler: LRScheduler | None) -> int:

@@ -8,6 +8,7 @@ from typing import Any, Literal
 from torch import nn
 from torch.optim import Optimizer
 
+from pullpush.algorithm.consensus import MIN_RATE_FRACTION
 from pullpush.errors import ConfigError
 from pullpush.worker.round_arrays import RoundArrays
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
@@ -22,7 +23,9 @@ from pullpush.worker.torch.second_moment import (
     find_linear_weight,
     select_averaged_parameters,
 )
+from pullpush.worker.torch.tensors import get_tensors
 from pullpush.worker.torch.write_back import WriteBackDetector
+from pullpush.worker_status import record_config_errors
 
 _Call = tuple[tuple[Any, ...], dict[str, Any]]
 
@@ -94,14 +97,31 @@ class StepHooks:
             sums.update(correction.get_learning_rate_sums())
         return dict(sums)
 
+    def floor_rate_sums(self, sums: dict[str, float]) -> dict[str, float]:
+        """Returns `sums` as if no rate had been below MIN_RATE_FRACTION of the schedule's later peak.
+
+        The drift correction is divided by these sums, and multiplied by later rates: see journal/low-rate-rounds.md.
+        """
+        factors: dict[int, float] = {}
+        for member, schedule in zip(self._members, self._schedule.members, strict=True):
+            ratios = schedule.get_rate_ratios(self._arrays.algorithm.drift_decay)
+            for group, ratio in zip(member.param_groups, ratios, strict=False):
+                if (factor := MIN_RATE_FRACTION * ratio) > 1:
+                    factors |= dict.fromkeys(map(id, group["params"]), factor)
+        if not factors:
+            return sums
+        tensors = get_tensors(self._model)
+        return {name: total * factors.get(id(tensors[name]), 1) for name, total in sums.items()}
+
     def _begin_step(
         self, index: int, _: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]
     ) -> _Call | None:
         if self.phase == "ended":
-            raise ConfigError(
-                "optimizer.step() after the run has ended would change the final model; put a prefetcher inside "
-                "iterate(), not around it, or close the Worker before training further"
-            )
+            with record_config_errors():
+                raise ConfigError(
+                    "optimizer.step() after the run has ended would change the final model; put a prefetcher inside "
+                    "iterate(), not around it, or close the Worker before training further"
+                )
         call = None
         if self.phase == "training" and not self._is_stepping:
             call = self._prepare_gradients(index, arguments, options)

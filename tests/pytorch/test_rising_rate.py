@@ -1,0 +1,48 @@
+"""WRONG-1061: the drift correction of a round at a very low rate stays bounded when the rate rises."""
+
+import pytest
+import torch
+from torch import nn
+from torch.optim import lr_scheduler as schedulers
+
+from harness.torch_training import start_cluster
+from pullpush import Worker
+from pullpush.worker.torch.schedule import Schedule
+
+SCHEDULERS = {
+    "round": lambda optimizer: schedulers.LambdaLR(optimizer, lambda position: 1 if position else 1e-5),
+    "step": lambda optimizer: schedulers.ConstantLR(optimizer, 1e-5, total_iters=4),
+}
+
+
+@pytest.mark.parametrize("unit", SCHEDULERS)
+def test_clamp_during_a_warm_up_does_not_enlarge_the_weights(tmp_path, unit):
+    torch.manual_seed(0)
+    model = nn.Linear(16, 16)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    scheduler = SCHEDULERS[unit](optimizer)
+    with (
+        start_cluster(tmp_path, model, rounds=2, local_steps=4) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0, scheduler=scheduler, scheduler_unit=unit) as worker,
+    ):
+        for _ in worker.iterate([None]):
+            optimizer.step()
+            model.weight.data.clamp_(min=0)
+    assert model.weight.max() < 1
+
+
+def test_rate_ratios_do_not_depend_on_the_first_round_and_leave_the_schedule_unchanged():
+    def record_rounds(first_round, reads_ratios=True):
+        optimizer = torch.optim.SGD([torch.zeros(1)], 0.1)
+        schedule = Schedule(optimizer, schedulers.CosineAnnealingWarmRestarts(optimizer, 20), "step", 10, 5)
+        records = []
+        for schedule_round in range(first_round, 10):
+            schedule.begin_round(schedule_round)
+            schedule.begin_step(3)
+            ratios = reads_ratios and schedule.get_rate_ratios(0.9)
+            records.append((optimizer.param_groups[0]["lr"], ratios))
+        return records
+
+    records = record_rounds(0)
+    assert record_rounds(3) == records[3:] and records[3][1][0] > 10 and records[9][1] == [0]
+    assert [rate for rate, _ in records] == [rate for rate, _ in record_rounds(0, reads_ratios=False)]
