@@ -27,7 +27,7 @@ Now both take their batches from the worker. That needs three of Lightning's loo
 
 | Framework | Behavior | Consequence |
 |---|---|---|
-| Both | Their counters include steps that a scaler skips, and know nothing of a repeated round. | `max_steps` only sizes the scheduler, and is then lifted. |
+| Both | Their counters include steps that a scaler skips, and know nothing of a repeated round. | The loops get no limit. The script reads the run's `max_steps` and `global_step` ([WRONG-1059](bugs/wrong-1059-counters-of-the-trainers.md)). |
 | Both | They end an accumulation at the loader's end. | An epoch has no length, so each step has the same number of batches and a round starts aligned. |
 | Lightning | It reads one batch ahead if the loader has no length. | It gets a fetcher that does not. |
 | Lightning | The forward and backward pass run inside `optimizer.step(closure)`. | The worker's gradient clip ran before the gradient existed. It now follows the closure's first call. |

@@ -33,5 +33,5 @@ Not tried: subtracting the decoded upload instead of `d`. The other workers' res
 
 ## Left as it is
 
-A loop that changes its weights independently of the rate is protected by A alone. Its noise is still amplified on a worker
-that starts in a low round, or after so many low rounds that the peak has decayed.
+A protects a loop that changes its weights independently of the rate, but not in a warm-up, after a restart in a low round, or once the peak has decayed.
+`Worker` therefore applies the same limit to [the schedule's later rates](bugs/wrong-1061-correction-in-a-warm-up.md). An `ArrayWorker` has no schedule, and gets only A and B.

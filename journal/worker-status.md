@@ -17,8 +17,7 @@ and a late write goes to the old inode. The heartbeat is the file's modification
 training thread and the network thread share no lock that a fork or a signal handler could find held.
 
 A `ConfigError` is recorded where it leaves pullpush: in the constructors, the round calls, `iterate` and `__exit__`. That is before Hydra or
-`multiprocessing` can catch it. An exit hook adds any uncaught one. What remains: an error from an optimizer or forward hook, in a script that uses no
-`with` block and catches it as Hydra does, counts as a crash. It then gives 6 in place of 2.
+`multiprocessing` can catch it. An exit hook adds any uncaught one. The hooks of the optimizer and the scheduler record theirs where they raise them (WRONG-1064).
 
 ## Outcomes
 
@@ -28,7 +27,7 @@ A `ConfigError` is recorded where it leaves pullpush: in the constructors, the r
 | WRONG-80 | Silence after `finish_by` gave 7. | 7 needs two equal answers of a leader. Silence gives 3. Without `finish_by`, `workers` waits, as P4 requires. |
 | New | `run` killed post-processing after 11 minutes, and a failure in it gave 0. | No limit, and 10 for a failure. It is not 6, because a pipeline needs to know that the model exists. |
 
-A script that crashes in the last round, without the final model, still gives 0: losing a worker is what the run tolerates.
+A script that crashed in the last round, without the final model, at first still gave 0. It is now [started once more](bugs/wrong-1064-exit-codes-of-late-crashes.md).
 
 The cross-test found three holes. Repeating the command after 10, or after SIGTERM during post-processing, gave 0 and ran no script; `launch.json` now keeps the outcome, and the scripts run
 again, so post-processing happens at least once. A log rotation that removed the status file turned a failure into 0; a failure without a status now gives 10 once the run has finished. And a script that blocked

@@ -157,3 +157,10 @@ def test_schedule_is_judged_by_its_values(scheduler_class, function, message):
     """WRONG-1058"""
     with pytest.raises(ConfigError, match=message) if message else contextlib.nullcontext():
         select_unit(scheduler_class(create_optimizer(), function), "step", RunLength(20, 50))
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-1058: a recursive formula cannot be sampled")
+def test_recursive_formula_of_the_wrong_length_is_refused():
+    scheduler = schedulers.MultiplicativeLR(create_optimizer(), lambda step: 0.1 if step % 16_000 == 0 else 1)
+    with pytest.raises(ConfigError):
+        select_unit(scheduler, "step", RunLength(20, 50))

@@ -1,0 +1,24 @@
+# WRONG-1058: a function's schedule of the wrong length is accepted, and timm's ignores its unit
+
+Found by a test of ordinary training scripts. Transformers' cosine was 16 times longer than the run, so the last step had 99% of the peak rate: 84.5% against 92.3%.
+`CosineAnnealingLR` of that length was refused, because the checks read parameters by class and sampled a `LambdaLR` only within the run.
+With timm, `t_in_epochs=True` replaced `scheduler_unit="step"`, so no milestone was reached: 79 to 86% against 90.5%.
+
+## Fix
+
+A stated unit wins, and `t_in_epochs` only selects the method to call. Lightning's `interval` is no statement for a timm scheduler, since `lr_scheduler_step` passes the position.
+Lightning without `max_epochs` refuses a scheduler with the interval "epoch", whose rate would never change.
+
+The values of a `LambdaLR`, of timm's schedulers and of a script's own class are now sampled up to 10,000 run lengths, and get the limits of torch's classes.
+A decay is refused if it begins beyond 1.5 run lengths, if it ends there and is less than half done in the run, or if it is at 1% after a tenth of the run. No exact test exists, since the intent is unknown; a function passed as `scheduler=` is not checked.
+
+| Option | Result |
+|---|---|
+| Refuse a rate that is still high at the end | It refuses a constant rate after a warm-up. |
+| Refuse if most of the decay lies beyond the run | It refuses an inverse square root and a slow exponential, which have no length. |
+| **Search for the decay's beginning and end** | Chosen. An exponential reaches zero by underflow, which does not count as an end. |
+| Probe a script's class with NaN as the previous rate | `max(min_lr, nan)` hides the NaN, so a recursive formula would look like an early floor. Two different rates are compared instead. |
+
+The check takes 15 ms in `Worker()` (measured on one machine). A class with its own `step`, or one that derives its rate from the previous one, cannot be sampled and stays unchecked unless it has `T_max` or `total_steps`.
+
+Tests: `test_schedule_is_judged_by_its_values` in tests/pytorch/test_schedule_fit.py, which also has that gap as an expected failure, and `test_stated_unit_overrides_t_in_epochs` in tests/frameworks/test_timm.py.
