@@ -1,6 +1,7 @@
 """Whatever a worker hands an auditor gives a verdict against that worker, and the auditor's own faults never do."""
 
 import asyncio
+import errno
 import json
 import os
 import shutil
@@ -32,6 +33,7 @@ from pullpush.protocol.audit_task import AuditTask
 from pullpush.protocol.layout import Layout
 from pullpush.worker.audit.replay_files import Recording, ReplaySetup
 from pullpush.worker.state import CarriedState
+from pullpush.worker.torch import replay_driver
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.nested_state import unflatten_state
@@ -377,6 +379,97 @@ def test_failure_of_the_cleared_round_is_still_a_match(recorded):
 
     report = recorded.audit(script=fail_when_cleared, is_cleared=True)
     assert (report.outcome, report.cleared_sketch) == ("match", b"")
+
+
+class RecordedPair(RecordedRound):
+    """Audits rounds 3 and 4 of a recording in which no reset precedes round 4."""
+
+    def __init__(self, directory):
+        def train_without_reset(index):
+            reset_state = LocalRound.reset_state
+            LocalRound.reset_state = lambda local_round: "" if local_round.has_begun else reset_state(local_round)
+            train("sgd", {}, index)
+
+        super().__init__(directory, train_without_reset)
+
+    async def write_inputs(self, contribution, inputs):
+        await super().write_inputs(contribution, inputs)
+        return replace(self.recording.rounds[contribution.header.round - 3], contribution=contribution)
+
+    def audit_both(self, script, worker_counts=(3, 3), is_cleared=False):
+        first, second = (replayed.contribution for replayed in self.recording.rounds)
+        shared = {"environment_hash": compute_environment_hash(self.recording.environment), "is_reset": False}
+        state_hashes = first.header.replay.state_hash, first.next_state_hash
+        contributions = []
+        for entry, state_hash, count in zip((first, second), state_hashes, worker_counts, strict=True):
+            claim = replace(entry.header.replay, state_hash=state_hash, worker_count=count, **shared)
+            contributions.append(replace(entry, header=replace(entry.header, replay=claim)))
+        options = {"worker_count": 5, "needs_cleared_sketch": is_cleared}
+        task = AuditTask(audit_id=7, worker=2, host=HOST, contributions=tuple(contributions), **options)
+        with ForkServer(script) as fork_server:
+            return asyncio.run(self._run_audit(fork_server, self, task, self.state.to_bytes()))
+
+
+@pytest.fixture(scope="module")
+def recorded_pair(tmp_path_factory):
+    return RecordedPair(tmp_path_factory.mktemp("pair"))
+
+
+def test_each_round_is_replayed_with_the_worker_count_that_it_claims(recorded_pair):
+    """WRONG-1033. The worker has restarted between the rounds, with its stored state and after an addition."""
+
+    def check_fleet_and_train(index):
+        def begin(local_round, current, begin=LocalRound.begin):
+            assert load_worker_config().worker_count == {3: 3, 4: 5}[current.number]
+            begin(local_round, current)
+
+        LocalRound.begin = begin
+        train("sgd", {}, index)
+
+    report = recorded_pair.audit_both(check_fleet_and_train, worker_counts=(3, 5), is_cleared=True)
+    assert report.outcome == "match" and report.cleared_sketch, report.detail
+
+
+def raise_os_error(error_number, *_):
+    raise OSError(error_number, os.strerror(error_number))
+
+
+@pytest.mark.parametrize(("worker_counts", "outcome"), [((3, 3), "match"), ((3, 5), "lost")])
+def test_disk_without_room_for_an_intermediate_state_is_not_the_workers_fault(recorded_pair, worker_counts, outcome):
+    """WRONG-1110"""
+
+    def train_on_full_disk(index):
+        CarriedState.save_file = partial(raise_os_error, errno.ENOSPC)
+        train("sgd", {}, index)
+
+    report = recorded_pair.audit_both(train_on_full_disk, worker_counts, is_cleared=True)
+    assert (report.outcome, report.cleared_sketch) == (outcome, b"")
+    assert outcome == "lost" or "No space left" in report.detail
+
+
+@pytest.mark.parametrize(
+    ("failing_function", "error_number", "outcome"),
+    [
+        ("write_message", errno.EACCES, "lost"),
+        ("find_bound_violation", errno.ENOSPC, "lost"),
+        ("find_bound_violation", errno.ENOENT, "missing_state"),
+    ],
+)
+def test_error_that_spares_the_control_run_is_lost_unless_a_state_can_cause_it(
+    recorded, failing_function, error_number, outcome
+):
+    """WRONG-1110. `find_bound_violation` stands for the script's own code."""
+
+    def fail_with_state(index):
+        def read_state(path, from_file=CarriedState.from_file):
+            setattr(replay_driver, failing_function, lambda *_, **__: raise_os_error(error_number))
+            return from_file(path)
+
+        CarriedState.from_file = read_state
+        train("sgd", {}, index)
+
+    report = recorded.audit(script=fail_with_state)
+    assert report.outcome == outcome and os.strerror(error_number) in report.detail
 
 
 def test_only_the_audited_host_can_answer(tmp_path):

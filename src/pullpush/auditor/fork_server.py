@@ -15,7 +15,6 @@ import signal
 import socket
 import sys
 import threading
-import traceback
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -43,7 +42,8 @@ class _Request(msgspec.Struct, frozen=True):
     is_fresh: bool = False
     """Whether a command gets a new interpreter, as a worker does."""
     modules: tuple[str, ...] | None = None
-    """If not None, the server imports these modules and starts no script."""
+    """If not None, the server imports these modules from `import_path`, and starts no script."""
+    import_path: tuple[str, ...] = ()
 
 
 class ScriptProcess:
@@ -92,10 +92,13 @@ class ForkServer:
             self._control.recv(1, socket.MSG_DONTWAIT)
             raise UnavailableError("the auditor's fork server has died; restart the auditor")
 
-    async def preload_modules(self, modules: Sequence[str], variables: Mapping[str, str]) -> None:
-        """Imports the libraries among `modules` under `variables`, which a script may set before it imports them."""
+    async def preload_modules(
+        self, modules: Sequence[str], variables: Mapping[str, str], import_path: Sequence[str] = ()
+    ) -> None:
+        """Imports the libraries among `modules` with the script's environment `variables` and its `import_path`."""
         libraries = tuple(name for name in modules if name.partition(".")[0] in _PRELOADED_PACKAGES)
-        with await self._send_request(_Request(dict(variables), modules=libraries)) as channel:
+        request = _Request(dict(variables), modules=libraries, import_path=tuple(import_path))
+        with await self._send_request(request) as channel:
             await asyncio.get_running_loop().sock_recv(channel, 1)
 
     async def start_script(self, variables: Mapping[str, str], log_path: Path, *, is_fresh: bool) -> ScriptProcess:
@@ -126,8 +129,8 @@ def _exit_after(function: Callable[[], object]) -> NoReturn:
             exit_code = error.code or 0
         else:
             print(error.code, file=sys.stderr)
-    except BaseException:
-        traceback.print_exc()
+    except BaseException as error:
+        sys.excepthook(type(error), error, error.__traceback__)
     finally:
         with contextlib.suppress(OSError, ValueError):
             sys.stdout.flush()
@@ -143,14 +146,15 @@ def _serve_requests(control: socket.socket, script: Script) -> None:
             with channel.makefile("rb") as file:
                 request = msgspec.json.decode(file.readline(), type=_Request)
             if request.modules is not None:
-                _import_modules(request.modules, request.variables)
+                _import_modules(request.modules, request.variables, request.import_path)
             elif os.fork() == 0:
                 control.close()
                 _exit_after(lambda: _supervise_script(channel, request, script))  # noqa: B023 - called at once
 
 
-def _import_modules(modules: Sequence[str], variables: Mapping[str, str]) -> None:
-    original_variables = dict(os.environ)
+def _import_modules(modules: Sequence[str], variables: Mapping[str, str], import_path: Sequence[str]) -> None:
+    original_variables, original_path = dict(os.environ), list(sys.path)
+    sys.path[:0] = import_path
     # Otherwise a library that calls `torch.cuda.is_available()` initializes the driver, which no fork can then use.
     os.environ.update(variables, PYTORCH_NVML_BASED_CUDA_CHECK="1")
     with warnings.catch_warnings(action="ignore"):
@@ -158,6 +162,7 @@ def _import_modules(modules: Sequence[str], variables: Mapping[str, str]) -> Non
             with contextlib.suppress(ImportError):  # A library can list a module that it has generated.
                 if not name.endswith("__main__"):
                     importlib.import_module(name)
+    sys.path[:] = original_path
     os.environ.clear()
     os.environ.update(original_variables)
     gc.freeze()  # A garbage collection in a fork would copy the pages of all these objects.
@@ -196,13 +201,21 @@ def _run_script(request: _Request, script: Script) -> None:
     is_own_interpreter = os.path.abspath(shutil.which(script[0]) or "") in _list_interpreter_paths()
     match list(script[1:]) if is_own_interpreter and not request.is_fresh else None:
         case ["-m", module, *arguments] | ["-u", "-m", module, *arguments]:
-            sys.argv, sys.path[0] = [module, *arguments], os.getcwd()
+            sys.argv = [module, *arguments]
+            _set_script_directory(os.getcwd())
             runpy.run_module(module, run_name="__main__", alter_sys=True)
         case ["-u", path, *arguments] | [path, *arguments] if not path.startswith("-"):
-            sys.argv, sys.path[0] = [path, *arguments], str(Path(path).resolve().parent)
+            sys.argv = [path, *arguments]
+            _set_script_directory(str(Path(path).resolve().parent))
             runpy.run_path(path, run_name="__main__")
         case _:
             os.execvp(script[0], list(script))
+
+
+def _set_script_directory(directory: str) -> None:
+    """Makes `sys.path` that of a new interpreter. With -P, this interpreter has no entry for its own script."""
+    own_entry_count = 0 if sys.flags.safe_path else 1
+    sys.path[:own_entry_count] = [] if os.environ.get("PYTHONSAFEPATH") else [directory]
 
 
 def _list_interpreter_paths() -> list[str]:

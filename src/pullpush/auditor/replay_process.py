@@ -14,11 +14,14 @@ from pullpush.config import Config
 from pullpush.errors import PullPushError
 from pullpush.launcher.supervisor import describe_exit
 from pullpush.launcher.topology import get_worker_environment
+from pullpush.worker.audit.machine_faults import read_fault
 from pullpush.worker.audit.replay_files import POLL_SECONDS, ReplayJob, ReplaySetup, read_message, write_message
 from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker_status import STATUS_FILE_VARIABLE, TOKEN_VARIABLE, WorkerStatus
 
 _LOG_TAIL_BYTES = 2000
+_MAX_COMPILE_SECONDS = 3600.0
+"""Ends a hung compiler. The self-test cannot measure a compilation, since another shard's batches have other shapes."""
 _Result = TypeVar("_Result")
 
 
@@ -28,6 +31,10 @@ class ReplayError(PullPushError):
 
 class ReplayTimeoutError(ReplayError):
     """The script was still running at the timeout."""
+
+
+class MachineFaultError(ReplayError):
+    """The replay has failed for a reason that no worker can cause, such as a full disk."""
 
 
 class ReplayProcess:
@@ -51,11 +58,16 @@ class ReplayProcess:
         return read_message(self._directory / "result", result_type)
 
     async def _wait_for_file(self, name: str, timeout_seconds: float) -> None:
-        waited_seconds = 0.0
+        waited_seconds = compile_seconds = 0.0
         while True:
             exit_code = self._process.poll()
             if (self._directory / name).exists():
                 return
+            is_over = exit_code is not None or waited_seconds > timeout_seconds
+            if is_over and (fault := read_fault(self._directory)):
+                raise MachineFaultError(f"the auditor's machine has failed: {fault}{self._read_log_tail()}")
+            if compile_seconds > _MAX_COMPILE_SECONDS:
+                raise MachineFaultError(f"the script has compiled for {compile_seconds:.0f} s{self._read_log_tail()}")
             if exit_code is not None:
                 with contextlib.suppress(OSError, ValueError), (self._directory / "status").open("rb") as file:
                     if cause := WorkerStatus.read(file).config_error:
@@ -66,7 +78,11 @@ class ReplayProcess:
             started_at = time.monotonic()
             await asyncio.sleep(POLL_SECONDS)
             # Time in which this machine was suspended does not count.
-            waited_seconds += min(time.monotonic() - started_at, 1)
+            seconds = min(time.monotonic() - started_at, 1)
+            if (self._directory / "compiling").exists():
+                compile_seconds += seconds
+            else:
+                waited_seconds += seconds
 
     def _read_log_tail(self) -> str:
         with contextlib.suppress(OSError), (self._directory / "log").open("rb") as file:

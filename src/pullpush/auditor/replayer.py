@@ -13,7 +13,13 @@ from msgspec.structs import replace
 
 from pullpush.auditor.fork_server import ForkServer
 from pullpush.auditor.model_cache import ModelCache
-from pullpush.auditor.replay_process import ReplayError, ReplayProcess, ReplayTimeoutError, start_replay
+from pullpush.auditor.replay_process import (
+    MachineFaultError,
+    ReplayError,
+    ReplayProcess,
+    ReplayTimeoutError,
+    start_replay,
+)
 from pullpush.auditor.self_test import ScriptProfile
 from pullpush.auditor.state_inbox import Delivery, StateInbox
 from pullpush.concurrency import TRANSIENT_ERRORS
@@ -86,7 +92,7 @@ class Replayer:
         try:
             with tempfile.TemporaryDirectory(dir=self.directory, ignore_cleanup_errors=True) as directory:
                 result = await self._judge_task(audit, ReplayInputs(Path(directory)))
-        except (OSError, *TRANSIENT_ERRORS) as error:
+        except (OSError, MachineFaultError, *TRANSIENT_ERRORS) as error:
             return AuditReport(audit_id=audit_id, outcome="lost", detail=_shorten_text(str(error)))
         return AuditReport(
             audit_id=audit_id,
@@ -127,10 +133,11 @@ class Replayer:
                             return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
                     audit.is_stalled, audit.awaited = False, None
                     audit.state_seconds = delivery.received_at - delivery.expected_at
-            for chain in _split_at_resets(rounds):
-                job = replace(
-                    self.profile.create_job(chain, self.sketch_seed), saves_last_state=task.needs_cleared_sketch
-                )
+            chains = _split_at_restarts(rounds)
+            job_starts = [chain[0] for chain in chains[1:]] + rounds[-1:] * task.needs_cleared_sketch
+            saved_rounds = tuple(replayed.commit.round for replayed in job_starts if not replayed.claim.is_reset)
+            for chain in chains:
+                job = replace(self.profile.create_job(chain, self.sketch_seed), saved_rounds=saved_rounds)
                 result = await self._judge_job(audit, inputs, job, process)
                 if result.outcome != "match":
                     return result
@@ -146,12 +153,14 @@ class Replayer:
     ) -> ReplayResult:
         """Runs `job`, and blames the worker for a failure only if a control run without the worker's state succeeds.
 
-        Raises UnavailableError otherwise. A crash must happen twice, but a timeout only once, since a worker could
-        otherwise occupy the slot for twice as long. The leader has each mismatch replayed again.
+        Raises UnavailableError otherwise, or MachineFaultError. A crash must happen twice, but a timeout only once,
+        since a worker could otherwise occupy the slot for twice as long. The leader has each mismatch replayed again.
         """
         for _ in range(2):
             try:
                 return await self._run_job(audit, inputs, job, process)
+            except MachineFaultError:
+                raise
             except ReplayError as error:
                 failure, process = error, None
             if isinstance(failure, ReplayTimeoutError):
@@ -186,16 +195,20 @@ class Replayer:
         return start_replay(self.fork_server, self.config, setup, task.worker, worker_count)
 
 
-def _split_at_resets(rounds: Sequence[ReplayedRound]) -> list[tuple[ReplayedRound, ...]]:
-    """Splits `rounds` at each reset, which can be a restart. Raises UnavailableError if a contribution is missing."""
+def _split_at_restarts(rounds: Sequence[ReplayedRound]) -> list[tuple[ReplayedRound, ...]]:
+    """Splits `rounds` at each reset and each change of `worker_count`, where the worker can have restarted.
+
+    Raises UnavailableError if a contribution is missing.
+    """
     chains: list[tuple[ReplayedRound, ...]] = [(rounds[0],)]
     for replayed in rounds[1:]:
-        if replayed.claim.is_reset:
-            chains.append((replayed,))
-        elif chains[-1][-1].contribution.next_round == replayed.commit.round:
-            chains[-1] += (replayed,)
-        else:
+        previous = chains[-1][-1]
+        if not replayed.claim.is_reset and previous.contribution.next_round != replayed.commit.round:
             raise UnavailableError(f"the task lacks the contribution that precedes round {replayed.commit.round}")
+        if replayed.claim.is_reset or replayed.claim.worker_count != previous.claim.worker_count:
+            chains.append((replayed,))
+        else:
+            chains[-1] += (replayed,)
     return chains
 
 

@@ -69,7 +69,7 @@ async def run_self_test(fork_server: ForkServer, config: Config, worker_index: i
         started_at = time.monotonic()
         recording = await _record_rounds(fork_server, config, worker_index, directory)
         profile = ScriptProfile.from_recording(recording, time.monotonic() - started_at)
-        await fork_server.preload_modules(recording.modules, recording.variables)
+        await fork_server.preload_modules(recording.modules, recording.variables, recording.import_path)
         setup = ReplaySetup(input_directory=str(directory), manifest=recording.manifest)
         for replayed in recording.rounds:
             async with start_replay(fork_server, config, setup, *identity) as process:

@@ -9,8 +9,8 @@ from pullpush.files import compute_hash
 from pullpush.protocol.layout import MAX_TENSOR_COUNT
 
 Text = Annotated[str, Meta(max_length=200)]
-ReplayEnvironment = Annotated[dict[Text, Text], Meta(max_length=32)]
-"""The device, library versions, thread count and instruction set, on which a round's exact result depends."""
+ReplayEnvironment = Annotated[dict[Text, Text], Meta(max_length=128)]
+"""The device, library versions, thread count, instruction set and variables on which a round's exact result depends."""
 
 
 def compute_environment_hash(environment: ReplayEnvironment) -> str:

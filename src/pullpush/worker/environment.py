@@ -27,8 +27,7 @@ def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Confi
     """Loads the launcher's cluster file if there is one, and otherwise `cluster_file`."""
     if not (path := os.environ.get(CLUSTER_FILE_VARIABLE) or cluster_file):
         raise ConfigError("no cluster file: pass its path, or start the script with `pullpush run`")
-    config = Config.load(path)
-    return _resize_fleet(config, get_world_size(config)) if REPLAY_DIRECTORY_VARIABLE in os.environ else config
+    return Config.load(path)
 
 
 def get_world_size(config: Config) -> int:
@@ -37,9 +36,14 @@ def get_world_size(config: Config) -> int:
     return int(text) if text.isdecimal() else config.worker_count
 
 
-def _resize_fleet(config: Config, worker_count: int) -> Config:
-    """Returns `config` with `worker_count` workers, so that a replay sees the fleet as the audited worker did."""
-    if worker_count == config.worker_count:
+def resize_audited_fleet(config: Config) -> Config:
+    """Returns the `config` that a script reads. In an audited run, its `worker_count` is the claimed `get_world_size`.
+
+    A worker and its replay then read one value, whichever revision of the cluster file each host has.
+    """
+    worker_count = get_world_size(config)
+    is_audited = config.algorithm.rule == "audited" or REPLAY_DIRECTORY_VARIABLE in os.environ
+    if not is_audited or worker_count == config.worker_count:
         return config
     entries = [
         replace(group, count=1, shard_sizes=group.shard_sizes and group.shard_sizes[offset : offset + 1])

@@ -1,6 +1,6 @@
 """The worker processes of one deployed host."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from pullpush.config import Config
@@ -20,6 +20,8 @@ class HostWorkers:
         self.processes: dict[int, ManagedProcess] = {}
         self.hosts: dict[int, str] = {}
         """The host name under which each index runs. It differs from `host` on 127.0.0.1."""
+        self._unconfirmed_indices: set[int] = set()
+        """The indices of an audited run whose WORLD_SIZE is the cluster file's, and not yet compared with the run's."""
         listed_indices = get_worker_indices(config).get(host, [])
         spare_count = sum(spare.count for spare in config.document.spares if spare.host == host)
         # The worker index of each LOCAL_RANK. A running worker never moves to another rank, and so to another device.
@@ -27,6 +29,17 @@ class HostWorkers:
         for index in listed_indices:
             if (name := config.worker_hosts[index]) not in config.revoked_hosts and index not in config.revoked_workers:
                 self.replace_process(index, name, config.worker_count)
+        if config.algorithm.rule == "audited":
+            self._unconfirmed_indices = set(self.processes)
+
+    def take_outdated_workers(self, assigned_hosts: Mapping[int, str], worker_count: int) -> dict[int, str]:
+        """Returns, once, the `assigned_hosts` that started with another count than the committed `worker_count`.
+
+        An auditor replays only with a count that the run has had, which that of an older or newer bundle need not be.
+        """
+        hosts = {index: host for index, host in assigned_hosts.items() if index in self._unconfirmed_indices}
+        self._unconfirmed_indices -= hosts.keys()
+        return {} if worker_count == self._config.worker_count else hosts
 
     def get_index(self, name: str) -> int:
         """Returns the worker index of the process with that name."""

@@ -112,7 +112,10 @@ class WorkerWatch:
         self._reporter.starting_indices = [
             i for i, process in self._processes.items() if process.name in starting_names
         ]
+        if (assignment := self._reporter.assignment) is None:
+            return
         new_hosts = self._reporter.take_new_workers()
+        new_hosts |= self._workers.take_outdated_workers(self._reporter.hosts, assignment.worker_count)
         for index, process in self._processes.items():
             if index not in self._reporter.hosts and self._is_unassigned(index):
                 if process.is_running:
@@ -120,8 +123,7 @@ class WorkerWatch:
                     self._scripts.end_scripts([process])
                 self._workers.release_rank(index)
         for index, host in new_hosts.items():
-            assert self._reporter.assignment is not None
-            process = self._workers.replace_process(index, host, self._reporter.assignment.worker_count)
+            process = self._workers.replace_process(index, host, assignment.worker_count)
             self._scripts.add_process(process)
             self._supervisor.add_process(process)
             log_event(f"started {process.name}, which the leader has assigned to this host", "info")

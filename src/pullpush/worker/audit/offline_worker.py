@@ -9,6 +9,7 @@ from pullpush.config import Config
 from pullpush.protocol.layout import Array, TensorSpec
 from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest, resolve_fixed_settings
 from pullpush.worker.array_worker import ArrayWorker
+from pullpush.worker.audit.machine_faults import install_fault_hook
 from pullpush.worker.audit.replay_files import ReplayInputs, ReplaySetup, read_message
 from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE, resolve_worker_index
 from pullpush.worker.transfers import order_slices
@@ -25,6 +26,7 @@ class OfflineWorker(ArrayWorker):
     ) -> None:
         self.directory = Path(os.environ[REPLAY_DIRECTORY_VARIABLE])
         self.setup = read_message(self.directory / "setup", ReplaySetup)
+        install_fault_hook(self.directory)
         self.inputs = ReplayInputs(Path(self.setup.input_directory))
         self.config = config
         self.index = resolve_worker_index(config, index)

@@ -1,7 +1,7 @@
 """The files through which an auditor and a replayed script communicate, possibly across a wrapper process.
 
 The auditor writes `setup` and starts the script. The script writes `ready` at its first batch, the auditor then `job`,
-and the script `result`.
+and the script `result`. The file `compiling` exists during each compilation, and `fault-ERRNO` after a machine fault.
 """
 
 import os
@@ -47,7 +47,7 @@ class ReplayedRound(Struct, frozen=True, kw_only=True):
 
 
 class ReplayJob(Struct, frozen=True, kw_only=True):
-    """Consecutive contributions of one worker, of which only the first can be a reset."""
+    """Consecutive contributions of one worker with one `worker_count`, of which only the first can be a reset."""
 
     rounds: tuple[ReplayedRound, ...]
     environment: ReplayEnvironment
@@ -60,8 +60,8 @@ class ReplayJob(Struct, frozen=True, kw_only=True):
     - control: takes a full round from the initial state, which the worker cannot influence.
     - cleared: takes the worker's steps, with the initial state of the optimizer, the scaler and BatchNorm.
     """
-    saves_last_state: bool = False
-    """Whether to write the last round's starting state to the input directory."""
+    saved_rounds: tuple[int, ...] = ()
+    """The rounds with which later jobs begin. The replay writes their starting states to the input directory."""
 
 
 class ReplayResult(Struct, frozen=True, kw_only=True):
@@ -88,7 +88,8 @@ class Recording(Struct, frozen=True, kw_only=True):
     """The duration of a full round."""
     modules: tuple[str, ...]
     variables: dict[str, str]
-    """The imported modules and the environment variables, which a fork server reproduces."""
+    import_path: tuple[str, ...]
+    """The imported modules, the environment variables and `sys.path`, which a fork server reproduces."""
 
 
 def write_message(path: Path, message: object) -> None:

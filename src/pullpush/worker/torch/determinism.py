@@ -6,6 +6,7 @@ import importlib.metadata
 import itertools
 import os
 import platform
+import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -17,8 +18,32 @@ from torch.utils.data import DataLoader
 from pullpush.files import compute_hash
 from pullpush.protocol.audit import ReplayEnvironment
 
-_PACKAGES = "pullpush", "numba", "numpy", "pillow", "timm", "torchvision", "transformers"
-_CUDA_VARIABLES = "CUBLAS_WORKSPACE_CONFIG", "NVIDIA_TF32_OVERRIDE"
+_PACKAGES = (
+    *("albumentations", "kornia", "numba", "numpy", "opencv-python", "opencv-python-headless", "pillow", "pullpush"),
+    *("scipy", "timm", "torchaudio", "torchvision", "transformers", "triton"),
+)
+_ONEDNN_OPTIONS = "CPU_ISA_HINTS", "DEFAULT_FPMATH_MODE", "MAX_CPU_ISA"
+_INDUCTOR_OPTIONS = (
+    *("COORDINATE_DESCENT_TUNING", "CPP_DYNAMIC_THREADS", "CPP_ENABLE_FLOATING_POINT_CONTRACT_FLAG"),
+    *("CPP_ENABLE_UNSAFE_MATH_OPT_FLAG", "EMULATE_PRECISION_CASTS", "FORCE_LAYOUT_OPT", "FREEZING"),
+    *("LAYOUT_OPTIMIZATION", "MAX_AUTOTUNE", "MAX_AUTOTUNE_GEMM", "MAX_AUTOTUNE_POINTWISE", "SHAPE_PADDING"),
+)
+_VARIABLES = (
+    *("MKL_CBWR", "MKL_DEBUG_CPU_TYPE", "MKL_DOMAIN_NUM_THREADS", "MKL_DYNAMIC", "MKL_ENABLE_INSTRUCTIONS"),
+    *(f"{prefix}_{option}" for prefix in ("ONEDNN", "DNNL", "MKLDNN") for option in _ONEDNN_OPTIONS),
+    *("NPY_DISABLE_CPU_FEATURES", "NPY_ENABLE_CPU_FEATURES", "OPENBLAS_CORETYPE", "OPENCV_CPU_DISABLE", "OPENCV_IPP"),
+    *("NUMBA_DISABLE_INTEL_SVML", "NUMBA_DISABLE_JIT", "NUMBA_LOOP_VECTORIZE", "NUMBA_OPT", "NUMBA_SLP_VECTORIZE"),
+    *("OMP_DYNAMIC", "OMP_THREAD_LIMIT", "PYTHONHASHSEED", "TIMM_FUSED_ATTN"),
+    *("PYTORCH_JIT", "TORCH_COMPILE_DISABLE", "TORCHDYNAMO_DISABLE", "TORCHDYNAMO_SUPPRESS_ERRORS"),
+    *("TORCH_LINEAR_FLATTEN_3D", "TORCH_MKLDNN_MATMUL_MIN_DIM", "TORCH_MKLDNN_MATMUL_MIN_SIZE"),
+    *(f"TORCHINDUCTOR_{option}" for option in _INDUCTOR_OPTIONS),
+)
+"""The variables that select kernels or an order of iteration. Prefixes would also match those for caches and logs."""
+_CUDA_VARIABLES = (
+    *("CUBLAS_WORKSPACE_CONFIG", "CUBLASLT_WORKSPACE_SIZE", "CUDNN_CONV_WSCAP_DBG", "DISABLE_ADDMM_CUDA_LT"),
+    *("NCCL_ALGO", "NVIDIA_TF32_OVERRIDE", "PYTORCH_TUNABLEOP_ENABLED", "TORCH_ALLOW_TF32_CUBLAS_OVERRIDE"),
+    *("TORCH_BLAS_PREFER_CUBLASLT", "TORCH_CUDNN_USE_HEURISTIC_MODE_B", "TORCH_CUDNN_V8_API_DISABLED"),
+)
 
 _create_loader_iterator = DataLoader._get_iterator
 _iterator_counters: dict[int, Iterator[int]] = {}
@@ -33,11 +58,28 @@ def _create_iterator_without_draws(loader: DataLoader[Any]) -> Any:
         return _create_loader_iterator(loader)
 
 
+@functools.cache
+def _discard_compiled_graphs() -> None:
+    """Discards, once, the graphs of the code before the loop, some of which a replay may skip."""
+    torch.compiler.reset()
+
+
+def _pin_compiled_graphs() -> None:
+    """Makes the graph that `torch.compile` runs depend only on the call's inputs, and not on earlier calls."""
+    _discard_compiled_graphs()
+    config = torch._dynamo.config
+    # By default, a second shape gives a graph with dynamic shapes, which then also serves the first shape.
+    config.automatic_dynamic_shapes = False
+    # Beyond these limits, a new shape runs in eager mode, although a replay would compile it.
+    config.cache_size_limit = config.accumulated_cache_size_limit = sys.maxsize
+
+
 def enable_determinism() -> None:
     """Call before each round, because a trainer may set these options by itself."""
     # Each pass over a DataLoader draws a seed, so a validation that replays skip would shift the next step's dropout.
     DataLoader._get_iterator = _create_iterator_without_draws  # type: ignore[method-assign,assignment]
     _iterator_counters.clear()
+    _pin_compiled_graphs()
     torch.use_deterministic_algorithms(True)
     torch.backends.cudnn.benchmark = False
     # Filling each new tensor costs a pass over it, and helps only code that reads uninitialized memory.
@@ -59,7 +101,7 @@ def describe_environment(model: nn.Module) -> ReplayEnvironment:
         "libc": " ".join(platform.libc_ver()),
         "torch": str(torch.__version__),
         **_read_versions(),
-        **{name: os.environ.get(name, "unset")[:200] for name in cuda_variables},
+        **{name: os.environ[name][:200] for name in (*_VARIABLES, *cuda_variables) if os.environ.get(name)},
     }
 
 

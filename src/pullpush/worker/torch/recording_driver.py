@@ -128,6 +128,7 @@ class RecordingDriver(OfflineDriver):
                     round_seconds=self._round_seconds,
                     modules=tuple(sys.modules),
                     variables={name: value for name, value in os.environ.items() if (name + value).isascii()},
+                    import_path=tuple(map(str, sys.path)),
                 )
             )
 

@@ -7,6 +7,7 @@ from typing import NoReturn
 
 import msgspec
 import numpy as np
+from torch._dynamo.callback import callback_handler
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.sketch import Projection
@@ -16,6 +17,7 @@ from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.records import Commit
 from pullpush.worker.audit.bounds import find_bound_violation
 from pullpush.worker.audit.link import describe_difference
+from pullpush.worker.audit.machine_faults import record_file_faults
 from pullpush.worker.audit.offline_worker import OfflineWorker
 from pullpush.worker.audit.replay_files import ReplayedRound, ReplayJob, ReplayResult, wait_for_job, write_message
 from pullpush.worker.round_arrays import Outcome, Round, create_round
@@ -53,7 +55,8 @@ class OfflineDriver(ClaimingDriver):
         return self._local_round.export_state(self._local_round.round, copy=False)
 
     def _exit_with_result(self, result: object) -> NoReturn:
-        write_message(self._array_worker.directory / "result", result)
+        with record_file_faults(self._array_worker.directory):
+            write_message(self._array_worker.directory / "result", result)
         with contextlib.suppress(OSError, ValueError):
             sys.stdout.flush()
         os._exit(0)
@@ -66,6 +69,7 @@ class ReplayDriver(OfflineDriver):
         super().__init__(array_worker, local_round, hooks)
         self._job: ReplayJob
         self._pending: list[ReplayedRound] = []
+        self._detail = ""
 
     def begin_round(self) -> None:
         worker, local_round = self._array_worker, self._local_round
@@ -75,7 +79,8 @@ class ReplayDriver(OfflineDriver):
             if differences := describe_difference(self._describe_environment(), self._job.environment):
                 raise ConfigError(f"the replay's environment is not that of the self-test: {'; '.join(differences)}")
         replayed = self._pending[0]
-        worker.inputs.read_model(replayed.parent, worker.arrays.committed)
+        with record_file_faults(worker.directory):
+            worker.inputs.read_model(replayed.parent, worker.arrays.committed)
         # A calibration claims the worker's `min_local_steps`, which the servers have checked against their own.
         contribution = replayed.contribution
         current = self._create_round(
@@ -84,6 +89,10 @@ class ReplayDriver(OfflineDriver):
         if is_first and (problem := self._load_state(replayed, current)):
             self._exit_with_result(ReplayResult(outcome="missing_state", detail=f"round {current.number}: {problem}"))
         self._begin_steps(current)
+        if is_first:  # The first round's start has cleared the compiler's callbacks.
+            marker = worker.directory / "compiling"
+            callback_handler.register_start_callback(lambda *_: marker.touch())
+            callback_handler.register_end_callback(lambda *_: marker.unlink(missing_ok=True))
 
     def _has_enough_steps(self, step_count: int) -> bool:
         """Ends the round at the claimed count. `LocalRound` ends it at `run.local_steps` whatever the worker claims."""
@@ -100,9 +109,9 @@ class ReplayDriver(OfflineDriver):
         if self._job.kind == "cleared":
             self._exit_with_result(ReplayResult(outcome="match", cleared_sketch=self._measure_upload(upload)))
         actual = self._describe_work(work, upload)
-        state = self._absorb_commit(
-            replayed.commit, worker.inputs.read_aggregate(replayed.commit.round, worker.arrays.slicing)
-        )
+        with record_file_faults(worker.directory):
+            aggregate = worker.inputs.read_aggregate(replayed.commit.round, worker.arrays.slicing)
+        state = self._absorb_commit(replayed.commit, aggregate)
         if self._job.kind == "control":
             self._exit_with_result(ReplayResult(outcome="match"))
         sketches = b"" if self._pending else self._measure_correction()
@@ -117,10 +126,20 @@ class ReplayDriver(OfflineDriver):
             # The digest must not depend on `next_round`, which a second replay may know and the first may not.
             digest = compute_hash(msgspec.msgpack.encode((actual, state.drop_offset().compute_hash())))
             self._exit_with_result(self._explain_mismatch(replayed, names, digest))
+        if expected.next_round is not None and expected.next_round in self._job.saved_rounds:
+            self._save_state(state, expected.next_round)
         if not self._pending:
-            self._exit_with_result(ReplayResult(outcome="match", correction_sketches=sketches))
-        if self._job.saves_last_state:
-            state.save_file(worker.inputs.get_state_path(self._pending[0].commit.round))
+            self._exit_with_result(ReplayResult(outcome="match", detail=self._detail, correction_sketches=sketches))
+
+    def _save_state(self, state: CarriedState, round_number: int) -> None:
+        """Writes the starting state of a later job. If that fails, only that job does, with a machine fault."""
+        path = self._array_worker.inputs.get_state_path(round_number)
+        try:
+            state.save_file(path)
+        except OSError as error:
+            self._detail = f"the auditor cannot store the state of round {round_number}: {error}"
+            with record_file_faults(self._array_worker.directory):
+                path.unlink(missing_ok=True)
 
     def _explain_mismatch(self, replayed: ReplayedRound, names: list[str], digest: str) -> ReplayResult:
         """Describes a mismatch. Other random draws count as a missing state, which the worker could also cause."""
@@ -145,7 +164,8 @@ class ReplayDriver(OfflineDriver):
             elif claim.is_reset:
                 self._local_round.reset_state(claim.state_hash)
             else:
-                state = CarriedState.from_file(worker.inputs.get_state_path(current.number))
+                with record_file_faults(worker.directory):
+                    state = CarriedState.from_file(worker.inputs.get_state_path(current.number))
                 if state.compute_hash() != claim.state_hash:
                     return "the state does not have the hash in the contribution's header"
                 if self._job.kind == "cleared":

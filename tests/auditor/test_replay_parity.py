@@ -1,0 +1,143 @@
+"""A replay has the worker's configuration, compiled graphs, import path and kernels, or the worker is refused."""
+
+import asyncio
+import os
+import subprocess
+import sys
+from functools import partial
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+import torch
+from torch import nn
+
+from harness.audited_runs import create_config
+from pullpush import Worker, load_worker_config
+from pullpush.auditor.fork_server import ForkServer
+from pullpush.auditor.replay_process import ReplayProcess
+from pullpush.auditor.self_test import check_replay
+from pullpush.launcher.deploy.host_workers import HostWorkers
+from pullpush.launcher.deploy.worker_watch import WorkerWatch
+from pullpush.worker import environment
+from pullpush.worker.audit.link import describe_difference
+from pullpush.worker.torch import gradient_scalers
+from pullpush.worker.torch.determinism import describe_environment
+
+
+@pytest.mark.parametrize("worker_count", [2, 5])
+def test_script_reads_the_worker_count_that_it_claims(tmp_path, monkeypatch, worker_count):
+    """WRONG-1033. The host's cluster file has 3 workers, and the connection still needs its hosts."""
+    config = create_config(tmp_path)
+    monkeypatch.setenv("PULLPUSH_WORKER_COUNT", str(worker_count))
+    assert load_worker_config(config.path).worker_count == environment.get_world_size(config) == worker_count
+    assert environment.load_worker_config(config.path).document == config.document
+
+
+def test_launcher_replaces_the_worker_count_of_an_outdated_bundle(tmp_path):
+    """WRONG-1033. The bundle has 3 workers. The run has had 4 since round 0, and later gets a fifth."""
+    config = create_config(tmp_path)
+    workers = HostWorkers(config, "127.0.0.1", ["true"], tmp_path)
+    reporter = Mock(hosts=dict(workers.hosts), take_new_workers=dict)
+    watch = Mock(_workers=workers, _processes=workers.processes, _reporter=reporter)
+    watch._scripts.starting_names, watch._supervisor.get_crash_loops = set(), dict
+    for worker_count in (4, 5):
+        reporter.assignment = Mock(hosts=reporter.hosts, worker_count=worker_count)
+        WorkerWatch._follow_assignment(watch)
+        assert [process.environment["WORLD_SIZE"] for process in workers.processes.values()] == ["4"] * 3
+    assert watch._supervisor.add_process.call_count == 3
+
+
+def compile_with_own_rounding(graph, example_inputs):
+    """A backend whose static graphs and dynamic graphs differ from each other and from eager mode, as Inductor's do."""
+    factor = 1.02 if any(isinstance(value, torch.SymInt) for value in example_inputs) else 1.01
+    directory = Path(os.environ[environment.REPLAY_DIRECTORY_VARIABLE])
+    assert (directory / "compiling").exists() or not (directory / "ready").exists()
+    return lambda *inputs: [factor * output for output in graph(*inputs)]
+
+
+def train_compiled(batch_sizes, index):
+    torch._dynamo.config.cache_size_limit = 2
+    torch.manual_seed(0)
+    model = nn.Linear(4, 2)
+    batches = [torch.randn(size, 4) for size in batch_sizes]
+    compute_loss = torch.compile(lambda batch: model(batch).square().mean(), backend=compile_with_own_rounding)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    for batch in Worker(model, optimizer).iterate(batches):
+        optimizer.zero_grad()
+        compute_loss(batch).backward()
+        optimizer.step()
+
+
+@pytest.mark.parametrize("batch_sizes", [[8] * 99 + [3], [8] * 98 + [5, 3]], ids=["last batch", "over the limit"])
+def test_compiled_graph_does_not_depend_on_earlier_batches(tmp_path, batch_sizes):
+    """WRONG-1034. The recording starts with the last two batches, and the replays have only full ones."""
+    check_replay(create_config(tmp_path), partial(train_compiled, batch_sizes))
+
+
+def test_compilation_does_not_count_toward_the_timeout_of_a_replay(tmp_path):
+    def poll_script():
+        if process.poll.call_count == 5:
+            (tmp_path / "result").write_text("7")
+
+    process = Mock(poll=Mock(side_effect=poll_script))
+    (tmp_path / "compiling").touch()
+    assert asyncio.run(ReplayProcess(process, tmp_path).wait_for_result(int, 0)) == 7
+
+
+@pytest.mark.parametrize("name", ["MKL_CBWR", "ONEDNN_MAX_CPU_ISA", "OPENBLAS_CORETYPE", "TORCHDYNAMO_DISABLE"])
+def test_variable_that_selects_kernels_is_compared_at_joining(monkeypatch, name):
+    """WRONG-1034"""
+    model = nn.Linear(1, 1)
+    monkeypatch.delenv(name, raising=False)
+    expected = describe_environment(model)
+    monkeypatch.setenv(name, "1")
+    monkeypatch.setenv("TORCHINDUCTOR_CACHE_DIR", "/cache")
+    assert describe_difference(describe_environment(model), expected) == [f"{name} is '1', but the auditor's is None"]
+
+
+@pytest.mark.parametrize("arguments", [["show_path.py"], ["-m", "show_path"]])
+@pytest.mark.parametrize(("options", "safe_path"), [(["-P"], ""), ([], ""), ([], "1")])
+def test_forked_script_has_the_import_path_of_a_new_interpreter(tmp_path, arguments, options, safe_path):
+    """HANG-1033"""
+    (tmp_path / "show_path.py").write_text("import sys\nprint(sys.path)\n")
+    auditor = (
+        "import asyncio, sys, time\n"
+        "from pullpush.auditor.fork_server import ForkServer\n"
+        "with ForkServer(sys.argv[1:]) as server:\n"
+        "    process = asyncio.run(server.start_script({}, 'log', is_fresh=False))\n"
+        "    while process.poll() is None:\n"
+        "        time.sleep(0.01)\n"
+    )
+    path = os.pathsep.join(filter(None, [str(tmp_path / "first"), str(tmp_path), os.environ.get("PYTHONPATH")]))
+    variables = os.environ | {"PYTHONPATH": path, "PYTHONSAFEPATH": safe_path}
+    run = partial(subprocess.check_output, cwd=tmp_path, env=variables)
+    run([sys.executable, *options, "-c", auditor, sys.executable, *arguments])
+    assert (tmp_path / "log").read_bytes() == run([sys.executable, *arguments])
+
+
+def test_fork_server_preloads_the_library_that_the_script_imports(tmp_path):
+    """The script's directory has its own copy of a library."""
+    (tmp_path / "timm.py").write_text(f"open({str(tmp_path / 'imported')!r}, 'w').close()\n")
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.delitem(sys.modules, "timm", raising=False)
+        with ForkServer([]) as server:
+            asyncio.run(server.preload_modules(["timm"], {}, [str(tmp_path)]))
+    assert (tmp_path / "imported").exists()
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_two_scalers_keep_their_states_whatever_the_order_of_the_heap(monkeypatch, step):
+    def create_script():
+        return {"trainer": Mock(scalers={name: torch.amp.GradScaler("cpu") for name in ("generator", "critic")})}
+
+    def find_scalers(script, step):
+        return lambda _: list(script["trainer"].scalers.values())[::step]
+
+    worker, replay = create_script(), create_script()
+    worker["trainer"].scalers["critic"].load_state_dict(torch.amp.GradScaler("cpu", init_scale=4).state_dict())
+    monkeypatch.setattr(gradient_scalers, "find_instances", find_scalers(worker, 1))
+    state = gradient_scalers.GradientScalers().get_state()
+    monkeypatch.setattr(gradient_scalers, "find_instances", find_scalers(replay, step))
+    gradient_scalers.GradientScalers().set_state(state)
+    assert [scaler.get_scale() for scaler in replay["trainer"].scalers.values()] == [2**16, 4]
