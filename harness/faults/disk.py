@@ -154,6 +154,7 @@ class _Replay:
         self.buffers = bytes(sum(_get_padded_size(spec, 8) for spec in self.buffer_specs))
         self.update_buffers = self.buffers
         self.frozen = b""
+        self.is_gated = manifest.get("outer_optimizer") == "gated_nesterov"
 
     def load_initial_snapshot(self, prefix):
         """A damaged part stays zero, which is its value in the fault suite's model."""
@@ -213,8 +214,9 @@ class _Replay:
         rate = np.float32(commit["outer_rate"])
         for rows in np.array_split(np.arange(len(self.update)), math.ceil(len(self.update) / 256)):
             chunk = slice(rows[0], rows[-1] + 1)
-            self.velocity[chunk] = momentum * self.velocity[chunk] + self.update[chunk]
-            self.parameters[chunk] += rate * (self.update[chunk] + momentum * self.velocity[chunk])
+            momenta = momentum * (self.update[chunk].any(axis=1, keepdims=True) | (not self.is_gated))
+            self.velocity[chunk] = momenta * self.velocity[chunk] + self.update[chunk]
+            self.parameters[chunk] += rate * (self.update[chunk] + momenta * self.velocity[chunk])
 
     def get_snapshot_parts(self, round_number):
         arrays = [self.parameters, self.velocity] if round_number else [self.parameters]

@@ -2,6 +2,8 @@ import numpy as np
 import pytest
 
 from pullpush.algorithm.defaults import resolve_settings
+from pullpush.algorithm.outer.gated_nesterov import GatedNesterovOptimizer
+from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.outer.nesterov import NesterovOptimizer, apply_nesterov_step
 from pullpush.algorithm.settings import AlgorithmSettings
 
@@ -41,3 +43,15 @@ def test_defaults_converge_when_workers_reach_the_optimum_in_one_round(round_cou
 def test_explicit_momentum_is_capped_only_in_short_runs():
     momenta = [compute_coefficients(1, count, outer_momentum=0.85).momentum for count in (1, 25, 100, 2000)]
     assert momenta == pytest.approx([0, 0.8, 0.85, 0.85])
+
+
+def test_gated_step_differs_only_in_the_blocks_whose_aggregate_is_zero():
+    update, model, velocity = np.random.default_rng(0).standard_normal((3, 1024), np.float32)
+    update[256:767] = 0
+    expected_model, expected_velocity = np.empty((2, 1024), np.float32)
+    apply_nesterov_step(update, 1.3, 0.9, model, velocity, expected_model, expected_velocity)
+    expected_model[256:512], expected_velocity[256:512] = model[256:512], 0
+    state = {"velocity": velocity}
+    GatedNesterovOptimizer().apply_step(update, OuterCoefficients(1.3, 0.9), model, state, model, state)
+    assert np.array_equal(model, expected_model)
+    assert np.array_equal(velocity, expected_velocity)

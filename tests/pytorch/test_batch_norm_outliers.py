@@ -1,5 +1,7 @@
 """A batch that is far larger or smaller than the others harms neither the weights nor the BatchNorm buffers."""
 
+from functools import partial
+
 import msgspec
 import pytest
 import torch
@@ -120,3 +122,38 @@ def test_zero_gradients_do_not_lower_the_limit_of_the_clip():
         parameter.grad = torch.tensor([value])
         clip.clip_gradients()
     assert parameter.grad == 1
+
+
+def test_run_of_clipped_steps_hardly_raises_the_limit():
+    """WRONG-1051"""
+    parameter = nn.Parameter(torch.zeros(1))
+    clip = GradientClip(torch.optim.SGD([parameter], 1))
+    for value in [1.0, *[1e6] * 20]:
+        parameter.grad = torch.tensor([value])
+        clip.clip_gradients()
+    assert parameter.grad < 40
+
+
+@pytest.mark.parametrize(("local_steps", "bad_steps"), [(20, range(76, 80)), (20, range(80, 86)), (4, range(70, 80))])
+@pytest.mark.parametrize(("scale", "shift"), [(255, 0), (1, 100)])
+def test_several_bad_batches_of_one_worker_are_forgotten(scale, shift, local_steps, bad_steps):
+    """WRONG-1051. At a low rate, the buffers follow only a small part of an ordinary change."""
+    torch.manual_seed(0)
+    layers = [nn.BatchNorm1d(16) for _ in range(2)]
+    workers = [FleetBatchNorm(layer, local_steps) for layer in layers]
+
+    def forward(index, first_step, step):
+        inputs = torch.randn(512, 16)
+        layers[index](scale * inputs + shift if index == 0 and first_step + step in bad_steps else inputs)
+
+    for number, first_step in enumerate(range(0, 120, local_steps), 1):
+        for index, batch_norm in enumerate(workers):
+            current, rate = create_round(number, local_steps), 0.1 if first_step < 40 else 0.01
+            run_round(batch_norm, layers[index], current, partial(forward, index, first_step), rate)
+        midpoint = {name: (value + layers[1].state_dict()[name]) / 2 for name, value in layers[0].state_dict().items()}
+        for layer in layers:
+            layer.load_state_dict(midpoint)
+    for batch_norm in workers:
+        batch_norm.close()
+    assert layers[0].running_mean.abs().max() < 0.25
+    assert layers[0].running_var.log().abs().max() < 0.35

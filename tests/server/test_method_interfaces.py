@@ -80,12 +80,13 @@ def test_released_manifest_keeps_its_bytes_and_its_meaning():
     assert (slicing.indices, slicing.constant_index) == (range(1), 2)
 
 
-def test_new_run_stores_a_manifest_with_only_the_released_fields_and_the_rule_version(tmp_path):
+def test_new_run_stores_a_manifest_with_only_the_released_fields_and_its_method(tmp_path):
     tensors = {"weight": np.zeros(3, np.float32)}
     with start_array_cluster(tmp_path, tensors, RunSettings(rounds=1)) as cluster:
         pullpush.ArrayWorker(tensors, cluster.config.path, index=0).close()
     record = next(tmp_path.rglob("00000000.record")).read_bytes()[:-32]
-    assert list(msgspec.json.decode(record)["manifest"]) == [*msgspec.json.decode(RELEASED_MANIFEST), "rule_version"]
+    expected = {*msgspec.json.decode(RELEASED_MANIFEST), "outer_optimizer", "seed", "rule_version"}
+    assert set(msgspec.json.decode(record)["manifest"]) == expected
 
 
 @pytest.mark.parametrize("change", [{"outer_optimizer": "future"}, {"channels": ("buffers", "future")}])

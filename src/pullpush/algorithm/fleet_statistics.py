@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike
 from pullpush.algorithm.batch_norm.channel_map import ChannelMap, Mask
 from pullpush.algorithm.batch_norm.mean_limits import MeanLimits
 from pullpush.algorithm.batch_norm.measurement import Measurement
+from pullpush.algorithm.batch_norm.mismatch import Mismatch, measure_errors
 from pullpush.algorithm.batch_norm.offsets import Offsets, Predictor, measure_offsets
 from pullpush.algorithm.batch_norm.rate_factor import RateFactor
 from pullpush.algorithm.batch_norm.sparse_channels import find_sparse_channels
@@ -69,6 +70,7 @@ class FleetStatistics:
         self.measurement = Measurement.create(count, local_steps)
         self.offsets = Offsets.create(count)
         self.predictor = Predictor.create(count)
+        self.mismatch = Mismatch.create(count)
         self.committed = np.full((2, count), np.nan)
         self.lacks_offsets = np.zeros(count, np.bool_)
         """The channels of trained layers whose offsets must still be measured."""
@@ -99,7 +101,7 @@ class FleetStatistics:
 
     def list_state_parts(self) -> dict[str, object]:
         """Returns, by name, the dataclasses that hold all state that persists between rounds."""
-        names = "history", "roles", "rate_factor", "mean_limits", "measurement", "offsets", "predictor"
+        names = "history", "roles", "rate_factor", "mean_limits", "measurement", "offsets", "predictor", "mismatch"
         return {name: getattr(self, name) for name in names}
 
     def find_trained_layers(self, buffers: Doubles) -> Mask:
@@ -120,6 +122,8 @@ class FleetStatistics:
             # A slow worker that has missed a round because it was calibrating would otherwise never train again.
             if not history.has_calibrated or history.finished_number != history.number:
                 self.offsets = Offsets.create(self.channels.total_count)
+                self.mismatch = Mismatch.create(self.channels.total_count)
+        self.mismatch.is_transient = False
         history.number, history.has_calibrated = round_number, False
         self.measurement.begin_round(self._local_steps)
         self.rate_factor.begin_round(learning_rates)
@@ -180,7 +184,9 @@ class FleetStatistics:
         if self.measurement.record(self.channels, step_count, averages, decays).any():
             # Offsets that followed later steps would undo the normalization, and a deep network would diverge.
             self.calibrate(self.channels.decode(self.measurement.start))
-            self._record_means()
+            self.mismatch.update_verdict(self._measure_start_errors())
+            if not self.mismatch.is_transient:
+                self._record_means()
 
     def estimate_buffers(self) -> Doubles:
         """Returns the buffers that fit the local model; NaN for a layer that has not trained in this round."""
@@ -196,13 +202,32 @@ class FleetStatistics:
         # The mean of an off-center layer moves by many deviations a round, which is neither an offset nor a bias.
         changes = np.nan_to_num((end[0] - self.predictor.previous_end[0]) * np.exp(-self.committed[1]))
         gains = ~self._is_sparse / (1 + self._find_off_center() * self.channels.average_by_layer(changes**2))
+        origin = np.where(self._is_untrained, end, start)
+        if self.mismatch.is_transient:  # Only the round's end is reliable, and the buffers get all of its change.
+            weights, origin = self._compute_batch_weights(), end
+            gains[:] = 0
+            self.predictor.previous_end[:] = np.nan
+        self.mismatch.finish_round(start, self._measure_start_errors(), self._local_steps)
         self.offsets.update(measure_offsets(start, self.committed), gains)
         self.offsets.is_known |= self.measurement.is_measured
         self.history.finished_number = self.history.number
-        origin = np.where(self._is_untrained, end, start)
         momenta = np.where(self._is_sparse, 0.0, outer_momentum)
         prediction = self.predictor.predict(start, end, origin, momenta, gains)
         return self._convert_to_buffers(prediction, self.offsets.compute_anchored_values(), weights)
+
+    def _measure_start_errors(self) -> Doubles:
+        """Returns the larger error of `measurement.start` against the committed and against the worker's own past."""
+        offsets, committed = self.offsets.values, self.committed
+        expected = committed + np.stack([offsets[0] * np.exp(committed[1]), offsets[1]])
+        start = np.where(self.offsets.is_known, self.measurement.start, np.nan)
+        # A prediction from bad batches would match further bad batches.
+        own = self.mismatch.reference if self.mismatch.was_transient else self.predictor.prediction
+        has_stable_mean = ~self._find_off_center()
+        errors: Doubles = np.fmax(
+            measure_errors(self.channels, start, expected, has_stable_mean),
+            measure_errors(self.channels, start, own, has_stable_mean),
+        )
+        return errors
 
     def _record_means(self) -> None:
         """Raises the peaks of the typical means, and votes on the inputs unless the fleet has decided."""
@@ -235,7 +260,7 @@ class FleetStatistics:
             factor * (1 - np.minimum(SKEW_FACTOR * skews, MAX_COMMITTED_WEIGHT)),
             self.mean_limits.compute_min_batch_weights(factor, self._get_peak_rate(), sizes),
         )
-        weights[self._is_untrained | (self.history.number < self.history.fallback_end)] = 1
+        weights[self._is_untrained | (self.history.number < self.history.fallback_end) | self.mismatch.is_transient] = 1
         weights[self.lacks_offsets] = 0
         weights[self._is_sparse] = 1
         return weights

@@ -6,6 +6,7 @@ from pullpush.algorithm.outer.interface import OuterOptimizer
 
 OUTER_OPTIMIZERS = {
     "nesterov": "pullpush.algorithm.outer.nesterov:NesterovOptimizer",
+    "gated_nesterov": "pullpush.algorithm.outer.gated_nesterov:GatedNesterovOptimizer",
 }
 """Classes by the manifest's `outer_optimizer`. A new run uses the last; the others stay, to replay stored runs.
 

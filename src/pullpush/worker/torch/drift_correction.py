@@ -3,7 +3,6 @@
 The correction is a control variate, as in SCAFFOLD (Karimireddy et al., 2020, arXiv:1910.06378).
 """
 
-from dataclasses import dataclass
 from typing import Any
 
 import torch
@@ -13,14 +12,47 @@ from pullpush.worker.round_arrays import RoundArrays
 from pullpush.worker.torch.tensors import convert_to_tensor, get_learning_rate, get_tensors, list_optimizer_parameters
 
 
-@dataclass
 class _Group:
-    options: dict[str, Any]
-    names: list[str]
-    parameters: list[Tensor]
-    corrections: tuple[Tensor, ...]
-    """A tuple, since the search for moving averages would mistake a list for a copy of the parameters."""
-    learning_rate_sum: float = 0.0
+    """A parameter group. Its frozen parameters get no correction and no rate, so that their update is exactly zero."""
+
+    def __init__(
+        self, options: dict[str, Any], parameters: dict[str, Tensor], corrections: tuple[Tensor | None, ...]
+    ) -> None:
+        self._options = options
+        self._names = list(parameters)
+        # Tuples, since the search for moving averages would mistake a list or a dict for a copy of the parameters.
+        self._parameters = tuple(parameters.values())  # Not detached, since a step may replace their `data`.
+        self._corrections = corrections
+        self._earlier_sums: dict[str, float] = {}
+        self._flags = [False] * len(parameters)
+        self._learning_rate_sum = 0.0
+        """The sum since `_flags`, which has each parameter's `requires_grad`, last changed."""
+        self._select_trainable()
+
+    def apply_step(self) -> None:
+        """See `DriftCorrection`."""
+        if [parameter.requires_grad for parameter in self._parameters] != self._flags:
+            self._select_trainable()
+        learning_rate = get_learning_rate(self._options)
+        self._learning_rate_sum += learning_rate
+        if self._targets:
+            with torch.no_grad():
+                torch._foreach_add_(self._targets, self._addends, alpha=learning_rate)
+
+    def get_learning_rate_sums(self) -> dict[str, float]:
+        """See `DriftCorrection`."""
+        pairs = zip(self._names, self._flags, strict=True)
+        return {name: self._earlier_sums.get(name, 0.0) + flag * self._learning_rate_sum for name, flag in pairs}
+
+    def _select_trainable(self) -> None:
+        self._earlier_sums, self._learning_rate_sum = self.get_learning_rate_sums(), 0.0
+        self._flags = [parameter.requires_grad for parameter in self._parameters]
+        pairs = [
+            (parameter, correction)
+            for parameter, correction in zip(self._parameters, self._corrections, strict=True)
+            if parameter.requires_grad and correction is not None
+        ]
+        self._targets, self._addends = (tuple(pair[index] for pair in pairs) for index in range(2))
 
 
 class DriftCorrection:
@@ -47,32 +79,25 @@ class DriftCorrection:
         trained = [parameter for parameter in list_optimizer_parameters(optimizer) if id(parameter) in specs]
         owners = {_get_memory_range(parameter): specs[id(parameter)].name for parameter in trained}
         for options in optimizer.param_groups[len(self._groups) :]:
-            group = _Group(options, names=[], parameters=[], corrections=())
+            parameters, corrections = {}, []
             for parameter in options["params"]:
                 if spec := specs.pop(id(parameter), None):
                     correction = convert_to_tensor(arrays.layout.get_view(spec, arrays.correction))
                     if correction.device != parameter.device or correction.stride() != parameter.stride():
                         correction = torch.empty_like(parameter, dtype=torch.float32).copy_(correction)
-                    group.names.append(spec.name)
-                    if owners[_get_memory_range(parameter)] != spec.name:
-                        continue
-                    group.parameters.append(parameter)  # Not detached, since a step may replace its `data`.
-                    group.corrections += (correction,)
-            self._groups.append(group)
+                    parameters[spec.name] = parameter
+                    corrections.append(correction if owners[_get_memory_range(parameter)] == spec.name else None)
+            self._groups.append(_Group(options, parameters, tuple(corrections)))
 
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def apply_step(self) -> None:
-        """Adds each group's current learning rate times the correction to its parameters."""
+        """Adds each group's current learning rate times the correction to its trainable parameters."""
         for group in self._groups:
-            learning_rate = get_learning_rate(group.options)
-            group.learning_rate_sum += learning_rate
-            if not group.parameters:
-                continue
-            with torch.no_grad():
-                torch._foreach_add_(group.parameters, group.corrections, alpha=learning_rate)
+            group.apply_step()
 
     def get_learning_rate_sums(self) -> dict[str, float]:
-        """Returns the sums by parameter name; zero for a parameter that the optimizer does not hold."""
-        sums = {name: group.learning_rate_sum for group in self._groups for name in group.names}
+        """Returns the sums by parameter name; zero for a parameter that is frozen or not in the optimizer."""
+        sums = {name: value for group in self._groups for name, value in group.get_learning_rate_sums().items()}
         return {spec.name: 0.0 for spec in self._specs.values()} | sums
 
 

@@ -12,6 +12,10 @@ from pullpush.worker.torch.tensors import list_optimizer_parameters
 
 MAX_NORM_FACTOR = 10.0
 _AVERAGING_RATE = 0.05
+_REPEATED_NORM_FACTOR = 2.0
+"""A clipped step that follows another counts as this multiple of the average, so that the limit holds for a run of bad
+batches.
+"""
 
 
 class GradientClip:
@@ -22,6 +26,7 @@ class GradientClip:
         self.average_norm = torch.zeros((), dtype=torch.float32, device="cpu")
         """The running average of the finite, nonzero norms; zero until the first. A masked loss often gives zero."""
         self._clipped_count = self.average_norm.clone()
+        self._was_clipped = self.average_norm.bool()
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     @torch.no_grad()
@@ -47,11 +52,15 @@ class GradientClip:
             if not is_clipped.is_cpu or is_clipped:  # On other devices, this test would synchronize.
                 torch._foreach_mul_(group, factor.to(group_device))
         is_finite = norm.isfinite()
-        updated = average.lerp(norm.minimum(limit), _AVERAGING_RATE).where(average > 0, norm)
+        was_clipped = self._was_clipped.to(device)
+        counted_norm = (_REPEATED_NORM_FACTOR * average).where(is_clipped & was_clipped, norm.minimum(limit))
+        self._was_clipped = is_clipped
+        updated = average.lerp(counted_norm, _AVERAGING_RATE).where(average > 0, norm)
         self.average_norm = updated.where(is_finite & (norm > 0), average)
         self._clipped_count = self._clipped_count.to(device) + (is_clipped & is_finite)
 
     def take_clipped_count(self) -> int:
         """Returns the number of clipped steps since the last call."""
         count, self._clipped_count = self._clipped_count, torch.zeros_like(self._clipped_count)
+        self._was_clipped = self._clipped_count.bool()  # It is no part of the carried state.
         return int(count)

@@ -1,0 +1,28 @@
+# WRONG-1050: BatchNorm's momentum was read between batches
+
+A test of ordinary training scripts found it. The usual SAM loop sets `momentum` to 0 for its second pass, and restores it before the next first pass. It committed a model at 12.7% with initial buffers.
+A loop that restored the momentum at once had its second, strongly augmented pass measured, and ended at 72%.
+
+## The cause
+
+The redirected calls dropped their `momentum` argument. Instead the worker read each layer's attribute between batches, and treated a layer with 0 as frozen for all calls.
+
+## The fix
+
+Each call passes on whether its `momentum` is 0, in eager, compiled and TorchScript code. Such a call computes the same function as any other, and writes its moments to tensors that are never read.
+The mask of frozen layers is deleted. A layer without a measured call is like one in evaluation mode: its worker abstains, and the buffers stay.
+
+| Two workers, 10 x 60 steps, one run each, measured on one machine | Before | Now | Plain PyTorch |
+|---|--:|--:|--:|
+| SAM | 12.7 | 95.1 | 94.1 |
+| A second pass on `3 x + 3` with `momentum=0` | 72 | 94.3 | 94.6 |
+
+I expected the augmented pass to need its own batch's statistics. It does not, so I did not build that: SAM's gradient comes from the second pass, and would have lost the fleet's statistics under label skew.
+A rate of 0 in place of the unread tensors would have let an overflow of that pass turn the averages into NaN.
+
+## What changes besides
+
+An untrained layer with `momentum=0` now normalizes by its batch, as in plain PyTorch, and no longer by 0 and 1. A layer that gets `momentum=0` in mid-run keeps its blend of both kinds of statistics.
+A call costs one more comparison of a float, and each batch one list and two NumPy calls less.
+
+`tests/pytorch/test_batch_norm_momentum.py` shows it.
