@@ -115,7 +115,20 @@ def test_prefetched_batch_cannot_change_the_final_model(tmp_path):
         assert torch.equal(model.weight, read_state_dict(cluster)["weight"])
 
 
-def test_transposed_tie_is_corrected_once(tmp_path):
+def test_transposed_tie_is_refused(tmp_path):
+    """WRONG-1062"""
+    values = torch.ones(2, 3)
+    model = nn.ParameterList([nn.Parameter(values), nn.Parameter(values.T)])
+    with (
+        start_cluster(tmp_path, model, rounds=1, local_steps=2) as cluster,
+        Worker(model, torch.optim.SGD(model.parameters()), cluster.config.path, index=0) as worker,
+        pytest.raises(ConfigError, match=r"'0' .* and parameter '1' .* are different views"),
+    ):
+        next(worker.iterate([0]))
+
+
+def test_transposed_tie_is_corrected_once(tmp_path, monkeypatch):
+    monkeypatch.setattr("pullpush.worker.torch.worker.check_ties", lambda _: None)  # As in a resumed run.
     values = torch.ones(2, 3)
     model = nn.ParameterList([nn.Parameter(values), nn.Parameter(values.T)])
     optimizer = torch.optim.SGD(model.parameters(), lr=0.5)

@@ -1,5 +1,6 @@
 """An optimizer or a loop that writes its own copy of the weights back is refused; one that only has a copy is not."""
 
+import contextlib
 import copy
 import itertools
 
@@ -201,3 +202,28 @@ def test_loop_may_decay_the_weights_toward_an_anchor(tmp_path, decay, is_anchor_
                 for parameter, anchor in zip(model.parameters(), anchor_model.parameters(), strict=True):
                     parameter.data.lerp_(anchor.data, decay)
         assert [record.sealed[0].steps for record in read_records(cluster)] == [50] * 3
+
+
+@pytest.mark.parametrize("is_refreshed", [False, True])
+def test_master_weights_that_are_restored_before_the_step_are_refused(tmp_path, is_refreshed):
+    """WRONG-1062. BinaryConnect's loop, which leaves the last layer alone."""
+    model = create_classifier()
+    weight, master = model[0].weight, None
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
+    with (
+        start_cluster(tmp_path, model, rounds=3, local_steps=5) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0) as worker,
+        contextlib.nullcontext()
+        if is_refreshed
+        else pytest.raises(ConfigError, match=r"set parameter '0\.weight' back"),
+    ):
+        for inputs, labels in worker.iterate(create_batches(0)):
+            if is_refreshed or master is None:
+                master = weight.data.clone()
+            weight.data.copy_(master.sign())
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(inputs), labels).backward()
+            weight.data.copy_(master)
+            optimizer.step()
+            master.copy_(weight.data)
+            assert is_refreshed or worker.round.number == 1

@@ -233,7 +233,7 @@ class LocalRound:
         """Stores the local model in the flat arrays, and then calls `on_stored`."""
         assert self.round is not None
         check_ownership(self._transfer.model, self._optimizer)
-        self._steps.write_back_detector.check_weights()
+        self._steps.check_weights()
         report, clipped_step_count = self._batch_norm.finish_round(self.step_count)
         if report and self._data.is_audited:
             self._check_modes()

@@ -6,7 +6,8 @@ import torch
 from torch import Tensor, nn
 
 from pullpush.errors import ConfigError
-from pullpush.worker.torch.tensors import get_tensors, is_parameter
+from pullpush.protocol.layout import TensorSpec
+from pullpush.worker.torch.tensors import describe_tensors, get_tensors, is_parameter
 
 _SAMPLE_SIZE = 64
 
@@ -25,6 +26,20 @@ def check_ownership(model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
                 raise ConfigError(
                     f"optimizer group {group_index} holds a parameter of shape {list(parameter.shape)} that is not in "
                     "the model, so it would not be averaged; pass a module that contains it, such as an nn.ModuleDict"
+                )
+
+
+def check_ties(tensors: Mapping[str, Tensor]) -> None:
+    """Raises ConfigError if a parameter starts at the address of another view, which would be averaged separately."""
+    first_specs: dict[tuple[torch.device, int], TensorSpec] = {}
+    for spec in describe_tensors(tensors):
+        if spec.tied_to is None and spec.size > 0:
+            first = first_specs.setdefault((tensors[spec.name].device, tensors[spec.name].data_ptr()), spec)
+            if first is not spec and "parameter" in (first.kind, spec.kind):
+                raise ConfigError(
+                    f"{first} and {spec} are different views of the same values, as in a transposed tie, so the "
+                    "commits would hold two copies that differ; register one of them, and take the view in forward, "
+                    "as in F.linear(inputs, weight.t())"
                 )
 
 

@@ -13,6 +13,7 @@ from pullpush.errors import ConfigError
 from pullpush.worker.round_arrays import RoundArrays
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.drift_correction import DriftCorrection
+from pullpush.worker.torch.master_weights import MasterWeightDetector
 from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
 from pullpush.worker.torch.preconditioner import Preconditioner
@@ -47,6 +48,7 @@ class StepHooks:
         self.step_count = 0
         self.has_trial_step = False
         self.write_back_detector = WriteBackDetector(optimizer)
+        self._master_weights = MasterWeightDetector(model)
         self._model = model
         self._members = list_members(optimizer)
         self._arrays = arrays
@@ -76,6 +78,7 @@ class StepHooks:
     def reset(self) -> None:
         """Call when the model holds the round's start, also after undoing steps."""
         self.write_back_detector.record_weights()
+        self._master_weights.record_start()
         self._corrections = [DriftCorrection(self._model, member, self._arrays) for member in self._members]
         self._average_second_moments = partial(
             average_second_moments,
@@ -83,6 +86,11 @@ class StepHooks:
             linear_weight=find_linear_weight(self._model),
             feature_axes=find_feature_axes(self._model, self._arrays.algorithm.second_moment),
         )
+
+    def check_weights(self) -> None:
+        """Call at a round's end. Raises ConfigError if the loop has written earlier weights back."""
+        self.write_back_detector.check_weights()
+        self._master_weights.record_end()
 
     def take_batch_step_count(self) -> int:
         """Call after a batch with a step. Returns its number of steps."""
@@ -155,6 +163,8 @@ class StepHooks:
         return (arguments[0], compute_loss, *arguments[2:]), options
 
     def _transform_gradients(self, index: int) -> None:
+        if self._master_weights.is_waiting:
+            self._master_weights.check_first_step()
         self._batch_norm.begin_step(index)
         if self._preconditioner:
             self._preconditioner.transform_gradients(self._members[index])

@@ -33,7 +33,7 @@ from pullpush.worker.torch.gradient_averaging import attach_gradient_averaging
 from pullpush.worker.torch.initial_values import InitialValueCheck
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.loop_record import LoopRecord
-from pullpush.worker.torch.model_checks import check_ownership
+from pullpush.worker.torch.model_checks import check_ownership, check_ties
 from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.moving_averages import Average, MovingAverages
 from pullpush.worker.torch.optimizer_group import combine_optimizers, list_members
@@ -335,6 +335,8 @@ class Worker:
             return
         if self._ranks.count == 1:
             check_unwrapped(self._model)
+        if self._initial_check and not self.is_replay:  # A run that an earlier release has begun can still resume.
+            check_ties(get_tensors(self._model))
         if self._initial_check and not self._local_round.has_trial_step:
             self._initial_check.check_values()
         self._driver.begin_round()
