@@ -87,8 +87,8 @@ class Worker:
         unfreeze: Parts of `model` that stay frozen for the given number of epochs, or of rounds if `epochs` is None.
             Of nested modules, the innermost decides.
         moving_averages: Moving averages and their sources in `model`, as a dict or as pairs. A copy of the model or of
-            one of its modules needs no entry, unless it is a frozen part of the model. For NumPy arrays, a flat vector
-            or a container that each update replaces, pass a function that returns the current average.
+            one of its modules needs no entry, unless it is a frozen part of the model. To declare NumPy arrays, a flat
+            vector or a container that each update replaces, pass a function that returns the current average.
         index: This worker's index; by default PULLPUSH_WORKER_INDEX.
         class_names: The class of each label index, which must agree with the other workers'. By default the dataset's
             `class_to_idx` or `classes`.
