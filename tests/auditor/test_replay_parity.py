@@ -10,6 +10,7 @@ from unittest.mock import Mock
 
 import pytest
 import torch
+from msgspec.structs import replace
 from torch import nn
 
 from harness.audited_runs import create_config
@@ -32,6 +33,15 @@ def test_script_reads_the_worker_count_that_it_claims(tmp_path, monkeypatch, wor
     monkeypatch.setenv("PULLPUSH_WORKER_COUNT", str(worker_count))
     assert load_worker_config(config.path).worker_count == environment.get_world_size(config) == worker_count
     assert environment.load_worker_config(config.path).document == config.document
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-1033: the claim has only the worker count, and no shard sizes")
+def test_script_reads_the_same_shard_sizes_from_each_revision_of_the_cluster_file(tmp_path):
+    config = create_config(tmp_path)
+    expected = load_worker_config(config.path).shard_sizes
+    groups = tuple(replace(group, shard_sizes=(2.0,) * group.count) for group in config.document.workers)
+    replace(config.document, workers=groups).save(config.path)
+    assert load_worker_config(config.path).shard_sizes == expected
 
 
 def test_launcher_replaces_the_worker_count_of_an_outdated_bundle(tmp_path):
