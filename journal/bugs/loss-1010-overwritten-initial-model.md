@@ -17,3 +17,5 @@
 **Cost.** A launcher that is killed between writing the model and storing its hash refuses that file the next time, until it is deleted.
 
 **Test.** `tests/cli/test_run_paths.py`.
+
+**Remainder.** A test of the fix put its own `ca.key` into `run.credentials_directory`, and lost it. A key without its certificate is now refused too.

@@ -10,3 +10,5 @@ A damaged round that the replicas still have is copied again. A lost one stops a
 A follower reads each round once more, and with `--keep-rounds` twice more (computed). `wait` does not read the contents, which would take a night's 73 GB; the follower and `verify` do.
 
 **Tests.** `test_follower_copies_the_later_rounds_and_reports_a_lost_one` in `tests/inspection/test_archive_destination.py`.
+
+**Remainder.** A test of the fix deleted the whole `rounds` directory, which `wait` took for an archive that this host cannot read. An archive with an index now counts as readable. `wait` still reads no content, since that would download the whole run after the servers have deleted their copies; `archive` and `verify` find a changed byte.

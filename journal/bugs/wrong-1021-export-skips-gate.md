@@ -11,3 +11,5 @@
 **Cost.** With the gate in force, `export` of an unfinished run whose head was never evaluated needs `--round`.
 
 **Test.** `tests/cli/test_promotion_gate.py::test_every_export_obeys_the_gate_in_every_state` has the table of verdicts, sources and options.
+
+**Remainder.** A test of the fix exported from one replica's directory, which has the evaluations but not the floor. That now needs `--round` if the gate is in force.

@@ -9,3 +9,5 @@
 **Cost.** A look at a value that worsens, by its stated direction, rejects a good model, as it did before. `export --round` overrules that.
 
 **Test.** `tests/inspection/test_gate.py::test_evaluator_with_another_metric_does_not_supersede_a_rejection`.
+
+**What the fix broke.** A test of it found two faults. The oldest metric chose the best round, which was the untrained one; now metrics that disagree give no best round. And a series without an accuracy kept asking for one after a corrected evaluator had measured it; with `gate.min_accuracy`, it now yields to one that has it.

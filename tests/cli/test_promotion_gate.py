@@ -159,6 +159,9 @@ def test_every_export_obeys_the_gate_in_every_state(cluster, tmp_path, round_cou
             assert export_round(source) == (round_count if evaluation == "passed" else None)
         assert export_round(source, "--best") == {"passed": round_count, "rejected": 0}.get(evaluation)
         assert export_round(source, "--round", 1) == 1
+    if evaluation == "passed":
+        with pytest.raises(pullpush.ConfigError, match=r"lacks the run's \[gate\] table"):
+            export_round(run / "data" / "replica-0")
 
 
 def test_second_evaluator_measures_the_best_stretch_of_the_first(tmp_path):

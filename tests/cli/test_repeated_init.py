@@ -41,3 +41,12 @@ def test_quorum_of_a_template_keeps_its_share_of_the_fleet(tmp_path, model, host
     template = "--template", tmp_path / "1" / "cluster.toml", "--workers", f"a={hosts}"
     run_command("init", tmp_path / "2", *template, "--initial-model", model, *options)
     assert Config.load(tmp_path / "2" / "cluster.toml").quorum == expected_quorum
+
+
+def test_chained_templates_do_not_raise_the_quorum(tmp_path, model):
+    options = *HOSTS, "--quorum", 14
+    for night, host_count in enumerate([20, 19, 20, 21, 20]):
+        hosts = ",".join(f"gpu-{index}" for index in range(host_count))
+        run_command("init", tmp_path / str(night), *options, "--workers", f"a={hosts}", "--initial-model", model)
+        options = "--template", tmp_path / str(night) / "cluster.toml"
+    assert Config.load(options[1]).quorum == 14

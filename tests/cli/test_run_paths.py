@@ -59,3 +59,14 @@ def test_data_directory_serves_one_run_and_keeps_other_files(tmp_path, launch):
     assert "its own run.data_directory" in launch("night-1", setting, weight="np.ones(9)", expected_code=2)
     result = run_pullpush("export", "night-1", "--output", "night-1.safetensors", cwd=tmp_path, expected_code=3)
     assert "another run" in result.stderr
+
+
+def test_private_key_is_kept_and_a_failed_start_can_be_repeated(tmp_path, launch):
+    (key := tmp_path / "keys" / "ca.key").parent.mkdir()
+    key.write_bytes(b"private")
+    settings = "run.credentials_directory=../keys", "run.data_directory=../disk"
+    assert "has ca.key" in launch("run", *settings, expected_code=2)
+    assert key.read_bytes() == b"private"
+    key.unlink()
+    for _ in range(2):
+        assert "before it constructed" in launch("run", *settings, weight="1 / 0", expected_code=2)

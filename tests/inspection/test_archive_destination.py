@@ -132,6 +132,9 @@ def test_follower_copies_the_later_rounds_and_reports_a_lost_one(tmp_path, monke
         find_aggregate(copy, 2).write_bytes(b"")
         with pytest.raises(IntegrityError, match="has lost the only copy of round 2;"):
             client.wait_for_copies()
+        shutil.rmtree(copy / "rounds")
+        with pytest.raises(IntegrityError, match="has lost the only copy of rounds"):
+            client.wait_for_copies()
 
 
 def test_moved_archive_is_adopted_whatever_its_name(tmp_path):

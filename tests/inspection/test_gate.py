@@ -60,6 +60,23 @@ def test_two_class_model_that_has_not_improved_needs_a_higher_or_a_stated_floor(
     assert judge(create_series([0.95] * 2, class_accuracies=[0.95] * 2)).state == "passed"
 
 
+def test_warm_start_without_a_gain_passes_with_three_classes_or_a_baseline():
+    assert judge(create_series([0.56] * 2, class_accuracies=[0.56] * 3)).state == "passed"
+    series = create_series([0.8] * 2, class_accuracies=[0.8, 0.7], baseline_model="old", baseline_accuracy=0.8)
+    assert judge(series, baseline_model="old").state == "passed"
+
+
+def test_two_metrics_give_a_best_round_only_if_they_agree():
+    fields = {"model_hash": "", "evaluator_started_at": 0.5}
+    other = [Evaluation(round=index, metrics={"top1": value}, **fields) for index, value in enumerate([1, 0.99, 0.99])]
+    evaluations = [*other, *create_series([0.1, 0.96, 0.95])]
+    _, verdict = select_model(evaluations, GateSettings(), 2, 1, use_best=True)
+    assert verdict.reason.endswith("round 0 by the top1 and round 1 by the accuracy") and not verdict.is_accepted
+    assert judge([*other, *create_series([0.1, 0.96, 0.5])]).best_round is None
+    assert judge(other, min_accuracy=0.9).state == "rejected"
+    assert judge(evaluations, min_accuracy=0.9).state == "passed"
+
+
 def test_margin_of_a_metric_follows_each_reference_and_not_round_0():
     """WRONG-1020"""
     fields = {"model_hash": "", "evaluator_started_at": 1, "lower_is_better": True}

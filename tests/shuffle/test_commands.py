@@ -32,7 +32,6 @@ ODD_SAMPLES = {
     f"b1/shared/{'é' * 125}.jpg": b"long name",
     "b1/shared/large.jpg": bytes(5 * 2**20),
 }
-STALE_NAME = "old/0123456789abcdef-class.jpg"
 STRAY_FILES = dict.fromkeys(("a1/.DS_Store", "a1/README", "a1/shared/._same.jpg", "a2/shared/Thumbs.db"), b"stray")
 
 
@@ -64,7 +63,7 @@ def test_shards_partition_the_samples_and_a_later_run_moves_only_changes(fleet):
     (fleet.copy / deleted_name).unlink()
     del samples[deleted_name]
     damaged_name = max(name for name in shards[3] if name.startswith("class-"))
-    write_files(fleet.get_shard_path(3), {damaged_name: bytes(20), "shared/.DS_Store": b"", STALE_NAME: b""})
+    write_files(fleet.get_shard_path(3), {damaged_name: bytes(20), "shared/.DS_Store": b"", "old/Thumbs.db": b""})
     assert fleet.run_index() == {"sample_count": 323, "class_count": 6, "hashed_count": 25, "assigned_count": 24}
     assert sum(shard["written_count"] for shard in fleet.run_shuffle().values()) == 26
     assert count_shard_samples(fleet.read_shards()) == count_source_samples(samples | changes)

@@ -14,7 +14,15 @@ from pullpush.errors import ConfigError, IntegrityError
 from pullpush.shuffle.publication import index_samples
 from pullpush.shuffle.sample_index import SampleIndex
 from pullpush.shuffle.shard_directory import ShardDirectory, claim_output_directory, get_output_name
-from pullpush.shuffle.shard_index import MAX_SAMPLE_BYTES, Sample
+from pullpush.shuffle.shard_index import (
+    MAX_SAMPLE_BYTES,
+    Batch,
+    Sample,
+    ShardHeader,
+    ShardIndex,
+    compute_index_id,
+    write_shard_index,
+)
 
 
 def assign_samples(directory, worker_count):
@@ -111,11 +119,30 @@ def test_source_may_not_be_linked_into_the_output(tmp_path, link, target):
         claim_output_directory(output, tmp_path / "source")
 
 
-@pytest.mark.parametrize("name", ["0/cat/labels.csv", "0.partial/notes.txt", "0/.git/HEAD"])
-def test_shard_with_a_file_of_the_user_is_refused(tmp_path, name):
-    write_files(tmp_path, {name: b"", ".pullpush-shuffle/0.index": b""})
-    with pytest.raises(ConfigError, match=name), ShardDirectory(tmp_path, 0).hold_lock():
-        pass
+@pytest.mark.parametrize(
+    "name", ["cat/labels.csv", "notes.txt", ".git/HEAD", "{sample}.json", "cat/0123456789abcdef-a"]
+)
+def test_only_samples_of_the_previous_index_are_deleted(tmp_path, name):
+    (tmp_path / ".pullpush-shuffle").mkdir()
+    directory, sample = ShardDirectory(tmp_path, 0), Sample(b"cat/a.jpg", 0, b"")
+
+    def prune_files(samples):
+        header = ShardHeader(nonce="", site_worker_count=1, sample_count=1, max_missing_count=0, class_names=[b"cat"])
+        directory.download_path.unlink(missing_ok=True)
+        write_shard_index(directory.download_path, header, [Batch("host", "a", samples)])
+        directory.prune_files(ShardIndex(directory.download_path, compute_index_id(directory.download_path)), {})
+
+    with directory.hold_lock():
+        prune_files([sample])
+        directory.write_sample("host", sample, b"")
+        directory.publish()
+        name = name.format(sample=get_output_name("host", sample).decode().removesuffix(".jpg"))
+        write_files(tmp_path / "0", {name: b"user"})
+        with pytest.raises(ConfigError, match=name):
+            prune_files([])
+        (tmp_path / "0" / name).unlink()
+        prune_files([])
+    assert [path.name for path in (tmp_path / "0.partial").rglob("*")] == ["cat"]
 
 
 @pytest.mark.parametrize("name", [b"../file", b"/etc/file", b"class/../../file", b"class/..", b"class/a\0"])

@@ -17,8 +17,8 @@ _MAX_NEIGHBOR_COUNT = 20
 """The most neighbors on each side of an evaluation in its running median."""
 _MAX_GAIN_OVER_CHANCE = 0.1
 """The default floor is twice the accuracy of guessing, but exceeds that accuracy by at most this value."""
-_MAX_UNIMPROVED_FLOOR = 0.9
-"""The limit in its place for a model that is no better than round 0. Untrained two-class networks have reached 89%."""
+_UNIMPROVED_FLOOR = 0.9
+"""The floor for two classes, no baseline and no gain over round 0. Untrained networks have reached 89%."""
 
 _Series = dict[int, Evaluation]
 """One evaluator's evaluations, in round order."""
@@ -65,9 +65,22 @@ def select_model(
         return last_round, Verdict("incomplete", next(filter(None, gaps), "no round has been evaluated"))
     # An evaluator supersedes only those with the same metric, and a rejection under any metric stands.
     complete = [series for series, gap in zip(all_series, gaps, strict=True) if gap is None]
+    if settings.min_accuracy is not None:  # A series without an accuracy can only ask for one.
+        complete = [series for series in complete if _get_accuracy(series[0]) is not None] or complete
     newest = {series[0].name: series for series in reversed(complete)}
     selections = [_select_from_series(series, settings, interval, use_best) for series in newest.values()]
-    return next((selection for selection in selections if not selection[1].is_accepted), selections[0])
+    number, verdict = next((selection for selection in selections if not selection[1].is_accepted), selections[0])
+    best_rounds = {name: _find_best(series).round for name, series in newest.items()}
+    if len(set(best_rounds.values())) == 1:
+        return number, verdict
+    if use_best:
+        rounds = " and ".join(f"round {best_round} by the {name}" for name, best_round in best_rounds.items())
+        return number, Verdict("rejected", f"the best model is that of {rounds}")
+    return number, Verdict(verdict.state, verdict.reason)
+
+
+def _get_accuracy(evaluation: Evaluation) -> float | None:
+    return evaluation.metrics.get("accuracy", evaluation.accuracy)
 
 
 def _select_from_series(series: _Series, settings: GateSettings, interval: int, use_best: bool) -> tuple[int, Verdict]:
@@ -141,7 +154,7 @@ def _find_shortfall(evaluation: Evaluation, initial: Evaluation, settings: GateS
     if settings.baseline_model and _is_worse(evaluation, baseline, settings):
         return f"gate.baseline_model has {evaluation.format_value(baseline)} ({_describe_margin(evaluation, settings)})"
     if settings.min_accuracy is not None:
-        if (accuracy := evaluation.metrics.get("accuracy", evaluation.accuracy)) is None:
+        if (accuracy := _get_accuracy(evaluation)) is None:
             return 'gate.min_accuracy needs a metric named "accuracy"'
         return f"gate.min_accuracy = {settings.min_accuracy:g}" if accuracy < settings.min_accuracy else None
     # A model that ignores its input has a mean of 1 / class count, however unequal the classes are.
@@ -149,12 +162,13 @@ def _find_shortfall(evaluation: Evaluation, initial: Evaluation, settings: GateS
     if len(accuracies) < 2:
         return None
     chance, mean = 1 / len(accuracies), statistics.fmean(accuracies)
-    has_improved = _is_worse(initial, evaluation.value, settings)
-    floor = min(2 * chance, chance + _MAX_GAIN_OVER_CHANCE if has_improved else _MAX_UNIMPROVED_FLOOR)
+    needs_gain = len(accuracies) == 2 and not settings.baseline_model
+    is_unimproved = needs_gain and not _is_worse(initial, evaluation.value, settings)
+    floor = _UNIMPROVED_FLOOR if is_unimproved else chance + min(chance, _MAX_GAIN_OVER_CHANCE)
     if mean < floor:
         return (
             f"its mean over the classes is {mean:.2%}, guessing gives {chance:.2%}, and without gate.min_accuracy the "
-            f"floor is {floor:.2%}{'' if has_improved else ' for a model that has not improved on round 0'}"
+            f"floor is {floor:.2%}{' for a model that has not improved on round 0' * is_unimproved}"
         )
     return None
 

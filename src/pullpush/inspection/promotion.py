@@ -11,6 +11,8 @@ from pullpush.inspection.evaluation import Evaluation, decode_evaluations, selec
 from pullpush.inspection.gate import Verdict, find_ungated_best, get_evaluation_interval, select_model
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.records import Record
+from pullpush.storage.archive import is_replica_directory
+from pullpush.storage.store import Store
 
 _POLL_SECONDS = 0.2
 
@@ -118,6 +120,12 @@ class Gate:
         if is_incomplete and self._client.config and any(self._client.get_replica_statuses().values()):
             last_round, _ = self.wait_for_verdict(head)
         round_number, verdict = self._select_model(self.read_gated_evaluations(), last_round, use_best=use_best)
+        store = Store(self._files.source)
+        if verdict.state == "passed" and self._files.source.is_dir() and is_replica_directory(store):
+            raise ConfigError(
+                f"{store.location} is one replica's directory, which lacks the run's [gate] table; give the run's "
+                f"cluster file, or `--round {round_number}`"
+            )
         if not verdict.is_accepted:
             best = "" if verdict.best_round is None else f", and `--round {verdict.best_round}` the best round"
             advice = f"`--round {round_number}` exports it even so{best}"

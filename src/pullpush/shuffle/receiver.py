@@ -107,7 +107,7 @@ class ShardReceiver:
         timeout_seconds = min(self._options.timeout_seconds, self._options.deadline - time.monotonic())
         self._server, index_id = await self._links.locate_index(self._worker, timeout_seconds)
         self.received_at = time.monotonic()
-        path = self._directory.index_path
+        path = self._directory.download_path
         url_path = messages.INDEX.get_path(self._worker, index_id)
 
         async def download_file() -> None:

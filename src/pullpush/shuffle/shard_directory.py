@@ -3,7 +3,6 @@
 import contextlib
 import fcntl
 import os
-import re
 import shutil
 import sqlite3
 from collections.abc import Iterator
@@ -15,12 +14,11 @@ from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import create_directory
 from pullpush.shuffle.links import read_sample
 from pullpush.shuffle.sample_index import is_metadata_name
-from pullpush.shuffle.shard_index import Masks, Sample, ShardIndex
+from pullpush.shuffle.shard_index import Masks, Sample, ShardIndex, compute_index_id
 
 STATE_DIRECTORY_NAME = ".pullpush-shuffle"
 """Marks an output directory, in which `pullpush shuffle` may delete files."""
 _MAX_TAIL_BYTES = 255 - 17
-_OUTPUT_NAME_PATTERN = re.compile(r"[0-9a-f]{16}-")
 _UTF8_CONTINUATION_BYTES = bytes(range(0x80, 0xC0))
 
 
@@ -68,17 +66,6 @@ def _check_source_links(output: Path, source: Path) -> None:
                     pending += [entry.path for entry in entries if entry.is_symlink() or entry.is_dir()]
 
 
-def _check_own_files(shard_path: Path) -> None:
-    """Raises ConfigError for a file that is neither a shuffled sample nor a file manager's metadata."""
-    for directory, _, names in os.walk(shard_path):
-        for name in names:
-            if not (_OUTPUT_NAME_PATTERN.match(name) or is_metadata_name(os.fsencode(name))):
-                raise ConfigError(
-                    f"`pullpush shuffle` did not write {os.path.join(directory, name)!r}, and a shard may hold only "
-                    "its samples; move or delete that file"
-                )
-
-
 def _check_component(name: bytes) -> bytes:
     if name in (b"", b".", b"..") or b"/" in name or b"\0" in name:
         raise IntegrityError(f"the shard index has the invalid name {name!r}")
@@ -94,6 +81,13 @@ def get_output_name(host: str, sample: Sample) -> bytes:
     return b"%s/%s-%s" % (class_name, prefix.encode(), file_name)
 
 
+def _iterate_names(index: ShardIndex, excluded: Masks) -> Iterator[tuple[bytes]]:
+    for number in range(index.batch_count):
+        batch = index.read_batch(number)
+        for sample in batch.select_samples(~excluded.get(number, 0)).values():
+            yield (get_output_name(batch.host, sample),)
+
+
 class ShardDirectory:
     """`OUTPUT/<worker>`, which is `OUTPUT/<worker>.partial` from the first change until `publish`.
 
@@ -104,7 +98,9 @@ class ShardDirectory:
         self.final_path = output_directory / str(worker)
         self.missing_list_path = output_directory / f"{worker}.missing.jsonl"
         self._partial_path = output_directory / f"{worker}.partial"
-        self.index_path = output_directory / STATE_DIRECTORY_NAME / f"{worker}.index"
+        self._index_path = output_directory / STATE_DIRECTORY_NAME / f"{worker}.index"
+        """Names every file that a shuffle may have written into the directory."""
+        self.download_path = self._index_path.with_suffix(".download")
 
     @contextlib.contextmanager
     def hold_lock(self) -> Iterator[None]:
@@ -115,8 +111,9 @@ class ShardDirectory:
         for path in (self.final_path, self._partial_path):
             if path.is_symlink():
                 raise ConfigError(f"{path} is a symbolic link; link the whole output directory instead")
-            _check_own_files(path)
-        with self.index_path.with_suffix(".lock").open("a") as file:
+        if self.final_path.exists() and self._partial_path.exists():
+            raise ConfigError(f"both {self.final_path} and {self._partial_path} exist; move or delete one of them")
+        with self._index_path.with_suffix(".lock").open("a") as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
@@ -127,8 +124,6 @@ class ShardDirectory:
     def unpublish(self) -> None:
         """Renames the directory to `<worker>.partial`, so that no script trains on it."""
         if self.final_path.exists():
-            with contextlib.suppress(FileNotFoundError):
-                shutil.rmtree(self._partial_path)
             self.final_path.rename(self._partial_path)
         self._path = os.fsencode(self._partial_path)
 
@@ -146,20 +141,24 @@ class ShardDirectory:
         self._path = os.fsencode(self.final_path)
 
     def prune_files(self, index: ShardIndex, excluded: Masks) -> None:
-        """Creates every class directory, and deletes all files but the samples of `index` that are not `excluded`."""
+        """Creates every class directory, and deletes all files but the samples of `index` that are not `excluded`.
+
+        `index` is at `download_path`, and replaces the previous one. Raises ConfigError, and deletes nothing, for a
+        file that neither of them names.
+        """
         class_names = set(map(_check_component, index.header.class_names))
         os.makedirs(self._path, exist_ok=True)
         with contextlib.closing(sqlite3.connect("")) as database:  # An empty path opens a temporary file.
-            database.execute("CREATE TABLE expected (name PRIMARY KEY) WITHOUT ROWID")
-            for number in range(0 if self.is_empty() else index.batch_count):
-                batch = index.read_batch(number)
-                samples = batch.select_samples(~excluded.get(number, 0)).values()
-                names = ([get_output_name(batch.host, sample)] for sample in samples)
-                database.executemany("INSERT INTO expected VALUES (?)", names)
+            for table in ("expected", "written"):
+                database.execute(f"CREATE TABLE {table} (name PRIMARY KEY) WITHOUT ROWID")
+            if not self.is_empty():
+                database.executemany("INSERT INTO expected VALUES (?)", _iterate_names(index, excluded))
             if set(os.listdir(self._path)) != class_names or any(self._find_unexpected_entries(class_names, database)):
+                self._check_own_files(index, database)
                 self.unpublish()
                 for entry in self._find_unexpected_entries(class_names, database):
                     (shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink)(entry.path)
+        self.download_path.replace(self._index_path)
         for name in class_names:
             os.makedirs(self._path + b"/" + name, exist_ok=True)
 
@@ -185,6 +184,26 @@ class ShardDirectory:
                     remaining = remaining[file.write(remaining) :]
         except OSError as error:
             raise OSError(error.errno, error.strerror, os.fsdecode(path)) from None
+
+    def _check_own_files(self, index: ShardIndex, database: sqlite3.Connection) -> None:
+        if self.is_empty():
+            return
+        statement = "INSERT OR IGNORE INTO written VALUES (?)"
+        database.executemany(statement, _iterate_names(index, {}))
+        with contextlib.suppress(
+            FileNotFoundError, sqlite3.DatabaseError, TypeError
+        ):  # It may be missing or cut short.
+            previous = ShardIndex(self._index_path, compute_index_id(self._index_path))
+            database.executemany(statement, _iterate_names(previous, {}))
+        for directory, _, names in os.walk(self._path):
+            for path in (os.path.join(directory, name) for name in names if not is_metadata_name(name)):
+                if not database.execute(
+                    "SELECT 1 FROM written WHERE name = ?", [path[len(self._path) + 1 :]]
+                ).fetchone():
+                    raise ConfigError(
+                        f"no index of this shard names {os.fsdecode(path)!r}, and a shard may hold only its samples; "
+                        "move or delete that file"
+                    )
 
     def _find_unexpected_entries(
         self, class_names: set[bytes], database: sqlite3.Connection

@@ -17,6 +17,7 @@ from pullpush.files import check_pinned_paths, read_checked, write_checked
 from pullpush.protocol.records import Commit, Record
 from pullpush.protocol.retention import NO_RETENTION, Retention
 from pullpush.protocol.round_copies import list_ranges
+from pullpush.storage.archive import INDEX_FILE_NAME
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.remote_files import parse_location
 from pullpush.storage.remote_store import RemoteStore
@@ -117,7 +118,7 @@ def open_archive(archive: str) -> Store:
     """Returns the store of `Retention.archive`. Raises ConfigError or UnavailableError if this host cannot read it."""
     location = parse_location(archive)
     store = Store(location) if isinstance(location, Path) else RemoteStore(location)
-    if store.find_last_round() < 0:
+    if store.find_last_round() < 0 and not (store.directory / INDEX_FILE_NAME).exists():
         raise ConfigError("it holds no round")
     return store
 

@@ -169,9 +169,8 @@ class ClusterPlan:
         if self.workers:
             workers = self._plan_workers(self.workers, document.workers)
             # The template's quorum was chosen for its fleet. In a larger one, hostile workers alone could reach it.
-            quorum = document.run.quorum and -(
-                -document.run.quorum * sum(group.count for group in workers) // config.worker_count
-            )
+            ratio = sum(group.count for group in workers) / config.worker_count
+            quorum = document.run.quorum and max(round(document.run.quorum * ratio), 1)
             if quorum != document.run.quorum and not self.quorum:
                 print(
                     f"{template}: run.quorum = {document.run.quorum} becomes {quorum} for this fleet", file=sys.stderr

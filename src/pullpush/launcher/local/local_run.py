@@ -294,8 +294,11 @@ def _check_rounds_are_present(config: Config, record: LaunchRecord) -> None:
     directory = config.resolve_path(config.run.data_directory)
     if directory.exists():
         is_missing = record.has_trained and find_last_stored_round(config) < 0
-    else:  # Earlier releases did not record `has_trained`.
-        is_missing = record.has_trained or directory.is_symlink() or config.run.data_directory != "data"
+    else:  # Earlier releases did not record `has_trained`, and a first launch sets `is_export_pending`.
+        has_started = not record.launch_id or record.is_export_pending
+        is_missing = (
+            record.has_trained or directory.is_symlink() or (has_started and config.run.data_directory != "data")
+        )
     if is_missing:
         raise ConfigError(
             f"{config.path.parent} has no run to resume, since its rounds are not in {directory}; mount or restore "

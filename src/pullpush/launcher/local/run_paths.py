@@ -14,6 +14,7 @@ from pullpush.files import compute_hash, create_directory, write_durably
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.locks import hold_lock
 from pullpush.storage.data_origin import LAUNCH_ID_FILE_NAME, RUN_ID_FILE_NAME
+from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY
 
 _DATA_PATTERNS = ("log.sqlite*", "auditors", "corrections", "marks", "states", "host-*.servers", "workers-*.servers")
 """The entries that a run's processes create in `run.data_directory`, besides one directory per server."""
@@ -48,6 +49,10 @@ def claim_new_paths(config: Config, record: LaunchRecord) -> None:
     check_data_directory(config, record)
     directory = config.credentials_directory
     run_paths = [directory / name for name in (RUN_ID_FILE_NAME, VERSIONS_FILE_NAME)]
+    # A key is written anew unless its certificate is there too.
+    run_paths += [
+        directory / f"{name}.key" for name in (AUTHORITY, ETCD_AUTHORITY) if not (directory / f"{name}.pem").exists()
+    ]
     _check_launch_id(directory, run_paths, record, "run.credentials_directory")
     _write_launch_id(directory, record, 0o700)
 
