@@ -114,7 +114,7 @@ Final accuracy as a mean of seeds 70 to 74, now (744cd1b). Warm starts of both c
 ## What is not covered
 
 - A backbone that is unfrozen in the middle of a round keeps its function, but is not rebased. If its inputs do not fit, it is reset from the next round on, so not at all in the last one.
-- The inputs are checked only if the first layer that trains is also the first that is registered or runs. Behind a frozen layer, a misfit is rebased.
+- Behind a frozen layer, a misfit of [up to three times or three deviations](bugs/accuracy-500-small-input-shift.md#behind-a-frozen-layer) is rebased.
 - A run that an earlier release started has no calibration round. The simulator has none either.
 
 ## Real runs of release 0.4.0

@@ -39,4 +39,11 @@ The first layer of a model with centered inputs hardly drifts, and I had wrongly
 | Require `--batch-norm-start` for every pretrained model | Every nightly job breaks. An operator who does not know of the shift states `keep`, and thereby also turns off the refusal of large misfits. |
 | Store the true moments of the first layer's inputs in the export, and compare with those | That removes the drift from the error, and so the false refusals. It cannot tell new class shares from a shift, and a checkpoint from elsewhere lacks the moments. Not built. |
 
-Nothing was changed. The expected failure is the shift of 0.42 in `test_warm_start_on_another_input_range_needs_a_reset`.
+Nothing was changed for the first layer. The expected failure is the shift of 0.42 in `test_warm_start_on_another_input_range_needs_a_reset`.
+
+## Behind a frozen layer
+
+A test of ordinary scripts gave inputs of 60 times the scale to a model with a frozen stem. No layer was checked, the misfit was rebased, and the model ended at 84.5% against 94.3% in plain PyTorch.
+
+The workers now sample the first layer that trains, and mark it as hidden. The first layer's limits would not do there, since the buffers of a later layer have drifted by up to a factor of 2 and by two deviations on unchanged inputs. Both limits are therefore 3.
+A misfit resets the buffers, as plain BatchNorm does, and does not fail the run. A smaller misfit is still rebased. `test_warm_start_on_another_input_range_behind_a_frozen_layer_is_reset` shows it.

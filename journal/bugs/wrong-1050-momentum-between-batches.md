@@ -26,3 +26,9 @@ An untrained layer with `momentum=0` now normalizes by its batch, as in plain Py
 A call costs one more comparison of a float, and each batch one list and two NumPy calls less.
 
 `tests/pytorch/test_batch_norm_momentum.py` shows it.
+
+## What stays open
+
+A loop that saves the buffers before a pass and restores them after it still has that pass measured, which cost 22 points on strongly augmented inputs. A redirected call does not write the buffers, so the restoration changes nothing that the worker can see.
+Their version counter misses writes through `data`, and also counts DDP's broadcasts. Marking the buffers in each call would cost a wait for the device in each step. I built neither.
+The expected failure is `test_pass_after_which_the_loop_restores_the_buffers_is_not_measured`.

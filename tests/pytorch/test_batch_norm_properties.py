@@ -423,3 +423,12 @@ def test_order_of_registration_does_not_decide_whether_the_inputs_are_centered(t
         tmp_path / "second", reversed_model, *arguments, local_steps=10, step=lambda _, *rest: take_step(second, *rest)
     )
     torch.testing.assert_close(second.state_dict(), first.state_dict())
+
+
+def test_warm_start_on_another_input_range_behind_a_frozen_layer_is_reset(tmp_path):
+    """ACCURACY-500"""
+    model = train_plainly(create_resnet(1), create_batches(60), 0.01, lambda step: 1)
+    model[1].eval()
+    inputs = create_batches(1, lambda images: 60 * images, batch_size=512)[0][0]
+    train_in_worker(tmp_path, model, create_batches(30, lambda images: 60 * images), 1e-6, local_steps=10)
+    assert model[3].branch[1].eval()(model[3].branch[0](model[:3](inputs))).std() < 2

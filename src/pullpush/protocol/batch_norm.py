@@ -38,6 +38,8 @@ class FirstLayerSample(Struct, frozen=True, kw_only=True):
     is_pretrained: bool
     values: Annotated[bytes, Meta(max_length=8 * SAMPLED_CHANNEL_COUNT)]
     """The float32 means, then the deviations."""
+    is_hidden: bool = False
+    """Whether a frozen layer may run before this one, whose buffers may then have drifted in the earlier training."""
 
 
 class BatchNormReport(Struct, frozen=True, kw_only=True, omit_defaults=True):

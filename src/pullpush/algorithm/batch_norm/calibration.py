@@ -10,6 +10,8 @@ MAX_MEAN_ERROR = 0.5
 """The first layer's buffers fit the inputs within this factor of the deviation, and this many deviations of the mean.
 No exact test exists: the buffers are averages over another sample of the data, and have drifted in training.
 journal/bugs/accuracy-500-small-input-shift.md has the errors in both directions."""
+MAX_HIDDEN_ERROR = 3.0
+"""Both limits for a later layer. The buffers of such a layer have drifted by up to 2 on unchanged inputs."""
 
 
 def pool_moments(means: Doubles, variances: Doubles, hostile_count: int) -> Doubles:
@@ -42,7 +44,7 @@ def rebase_layer(weight: Floats, bias: Floats, old: Doubles, new: Doubles, epsil
     weight[...] = slope * new_deviation
 
 
-def describe_misfit(means: Doubles, deviations: Doubles, hostile_count: int) -> str | None:
+def describe_misfit(means: Doubles, deviations: Doubles, hostile_count: int, is_hidden: bool = False) -> str | None:
     """Returns why a layer's buffers do not fit its data, or None.
 
     `means` and `deviations` describe the layer's normalized outputs, as [worker, channel]. Buffers hold the median
@@ -51,8 +53,9 @@ def describe_misfit(means: Doubles, deviations: Doubles, hostile_count: int) -> 
     mean, variance = pool_moments(means, np.square(deviations), hostile_count)
     mean_size = float(np.median(np.minimum(np.abs(mean), np.abs(np.median(means, axis=0)))))
     own_deviation, pooled_deviation = float(np.median(deviations)), float(np.sqrt(np.median(variance)))
-    is_scaled = own_deviation > MAX_DEVIATION_FACTOR or pooled_deviation < 1 / MAX_DEVIATION_FACTOR
-    if not is_scaled and mean_size <= MAX_MEAN_ERROR * max(pooled_deviation, 1):
+    max_factor, max_mean_error = (MAX_HIDDEN_ERROR,) * 2 if is_hidden else (MAX_DEVIATION_FACTOR, MAX_MEAN_ERROR)
+    is_scaled = own_deviation > max_factor or pooled_deviation < 1 / max_factor
+    if not is_scaled and mean_size <= max_mean_error * max(pooled_deviation, 1):
         return None
     return f"a typical channel has mean {mean_size:.3g} and deviation {pooled_deviation:.3g}, not 0 and 1"
 

@@ -125,19 +125,20 @@ class BatchNormVotes:
         """Checks the first layers' inputs. Returns whether the layers must be reset; before training, raises instead.
 
         A pretrained layer that is unfrozen during the run is reset if its buffers do not fit its inputs. Plain
-        BatchNorm behaves that way too, and failing the run would lose the training so far.
+        BatchNorm behaves that way too, and failing the run would lose the training so far. So is a layer behind a
+        frozen one, whose misfit does not prove that the script scales its inputs wrongly.
         """
-        for index, is_pretrained, means, deviations in self._list_samples():
+        for index, is_pretrained, is_hidden, means, deviations in self._list_samples():
             name = self._layers[index].name
-            if not has_trained and (reason := describe_excessive_spread(means, deviations)):
+            if not (has_trained or is_hidden) and (reason := describe_excessive_spread(means, deviations)):
                 raise RunFailedError(
                     f"the inputs of BatchNorm layer {name!r} differ too much between the workers: {reason}; normalize "
                     'the inputs of each site, or set algorithm.batch_norm = "local", and start a new run in another '
                     "directory"
                 )
             is_checked = is_pretrained and self._state.start is None
-            if is_checked and (reason := describe_misfit(means, deviations, self._byzantine_count)):
-                if has_trained:
+            if is_checked and (reason := describe_misfit(means, deviations, self._byzantine_count, is_hidden)):
+                if has_trained or is_hidden:
                     return True
                 raise RunFailedError(
                     f"the buffers of BatchNorm layer {name!r} do not fit its inputs: {reason}; start a new run in "
@@ -147,20 +148,20 @@ class BatchNormVotes:
                 )
         return False
 
-    def _list_samples(self) -> Iterator[tuple[int, bool, Doubles, Doubles]]:
-        """Yields (index, is_pretrained, means, deviations) for each first layer that more than 2f workers report.
+    def _list_samples(self) -> Iterator[tuple[int, bool, bool, Doubles, Doubles]]:
+        """Yields (index, is_pretrained, is_hidden, means, deviations) for each layer that over 2f workers sample.
 
         The arrays have the shape [worker, channel].
         """
-        groups = defaultdict[tuple[int, bool, int], list[bytes]](list)
+        groups = defaultdict[tuple[int, bool, bool, int], list[bytes]](list)
         for report in self._reports.values():
             if (sample := report.first_layer) and sample.layer in self._state.unmeasured_layers:
-                groups[sample.layer, sample.is_pretrained, len(sample.values)].append(sample.values)
-        for (index, is_pretrained, size), rows in sorted(groups.items()):
+                groups[sample.layer, sample.is_pretrained, sample.is_hidden, len(sample.values)].append(sample.values)
+        for (index, is_pretrained, is_hidden, size), rows in sorted(groups.items()):
             if len(rows) >= self._min_count and size and size % 8 == 0:
                 values = np.nan_to_num(np.frombuffer(b"".join(rows), "<f4")).astype(np.float64)
                 means, deviations = values.reshape(len(rows), 2, -1).swapaxes(0, 1)
-                yield index, is_pretrained, means, deviations
+                yield index, is_pretrained, is_hidden, means, deviations
 
     def _get_callers(self, workers: Sequence[int], is_calibration: bool) -> NDArray[np.bool_]:
         """Returns [worker, layer]: whether the worker called the layer, in a report with the given `is_calibration`."""

@@ -298,12 +298,14 @@ class FleetBatchNorm:
         is_candidate = is_candidate & progress.is_unmeasured
         if not is_candidate.any() and statistics.mean_limits.has_centered_inputs is not None:
             return
-        index = self.layers.find_first_layer()
-        statistics.roles.first_channel = sum(self.layers.channels.counts[: index or 0])
-        if index is not None and is_candidate[index] and progress.first_layer is None:
+        index, is_hidden = self.layers.find_first_layer()
+        statistics.roles.first_channel = sum(self.layers.channels.counts[: 0 if is_hidden else index])
+        is_pretrained = bool(progress.is_pretrained[index])
+        is_replaceable = progress.first_layer is None or (progress.first_layer.is_hidden and not is_hidden)
+        if is_candidate[index] and is_replaceable and (is_pretrained or not is_hidden):
             offsets = measure_offsets(statistics.channels.encode(moments), statistics.committed)
             layer_offsets = statistics.channels.split_layers(offsets)[index]
-            progress.first_layer = self.catalog.create_sample(index, layer_offsets, bool(progress.is_pretrained[index]))
+            progress.first_layer = self.catalog.create_sample(index, layer_offsets, is_pretrained, is_hidden)
 
     def _update_data_channels(self) -> bool:
         """Unmarks data channels that the autograd graph shows to be hidden, and returns whether any were."""

@@ -140,11 +140,11 @@ class RedirectedLayers:
         for device_index, call_count in enumerate(self._call_counts.values()):
             call_count.fill_(device_index * len(self.modules))  # The first device's layers count as called first.
 
-    def find_first_layer(self) -> int | None:
-        """Returns the layer that was called first, or None if a frozen or unused layer is registered before it."""
+    def find_first_layer(self) -> tuple[int, bool]:
+        """Returns the layer that was called first, and whether a frozen or unused layer is registered before it."""
         call_indices = self.read_layer_values("call_index")
         index = int(np.argmin(call_indices))
-        return index if np.isfinite(call_indices[: index + 1]).all() else None
+        return index, not np.isfinite(call_indices[: index + 1]).all()
 
     def compute_step_factors(self, optimizer: torch.optim.Optimizer) -> Doubles:
         """Returns `MeanLimits.step_factors`. Assumes that a layer's input is from the preceding module if it fits."""

@@ -33,13 +33,17 @@ class LayerCatalog:
         """Returns the modules of the layers that a commit lists."""
         return np.isin(self._indices, list(layer_indices))
 
-    def create_sample(self, index: int, offsets: Doubles, is_pretrained: bool) -> FirstLayerSample | None:
+    def create_sample(
+        self, index: int, offsets: Doubles, is_pretrained: bool, is_hidden: bool
+    ) -> FirstLayerSample | None:
         """Returns a sample of module `index`'s result of `measure_offsets`, or None if it has not been measured."""
         if self._indices[index] < 0 or not np.isfinite(offsets).all():
             return None
         means, log_deviations = offsets[:, :: -(-offsets.shape[1] // SAMPLED_CHANNEL_COUNT)]
         values = np.clip([means, np.exp(log_deviations)], -1e38, 1e38).astype("<f4").tobytes()
-        return FirstLayerSample(layer=int(self._indices[index]), is_pretrained=is_pretrained, values=values)
+        return FirstLayerSample(
+            layer=int(self._indices[index]), is_pretrained=is_pretrained, values=values, is_hidden=is_hidden
+        )
 
     def create_report(
         self, callers: Mask, can_rebase: Mask | None, sample: FirstLayerSample | None, has_centered_inputs: bool | None
