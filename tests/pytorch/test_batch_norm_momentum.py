@@ -1,9 +1,12 @@
 """Each call's own `momentum` decides whether it enters the statistics."""
 
+import msgspec
 import pytest
 import torch
 from torch import nn
 
+from harness.torch_training import PLAIN_AVERAGE, start_cluster
+from pullpush import Worker
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from tests.pytorch.batch_norm_rounds import create_round, run_round
 
@@ -50,3 +53,31 @@ def test_untrained_layer_with_zero_momentum_normalizes_by_its_batch():
     run_round(batch_norm, layer, create_round(1, 3), lambda _: torch.testing.assert_close(layer(inputs), expected))
     batch_norm.close()
     assert (layer.running_var == 1).all()
+
+
+class LineSearch(torch.optim.Optimizer):
+    """Tries a far too long step, and rejects it."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 0.1})
+
+    def step(self, closure=None):
+        weight = self.param_groups[0]["params"][0]
+        for factor in 1024, 1 / 1024:
+            closure()
+            weight.data.mul_(factor)
+
+
+def test_trial_steps_of_a_line_search_are_not_measured(tmp_path):
+    """WRONG-1065"""
+    model = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4))
+    nn.init.eye_(model[0].weight)
+    optimizer = LineSearch(model.parameters())
+    algorithm = msgspec.structs.replace(PLAIN_AVERAGE, batch_norm="fleet")
+    with (
+        start_cluster(tmp_path, model, rounds=2, local_steps=5, algorithm=algorithm) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0) as worker,
+    ):
+        for _ in worker.iterate([None]):
+            optimizer.step(lambda: model(2 * torch.randn(1024, 4)))
+    assert model[1].running_var.tolist() == pytest.approx([4] * 4, rel=0.25)

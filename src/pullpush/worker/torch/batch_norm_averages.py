@@ -1,7 +1,8 @@
 """Averages the batches' BatchNorm statistics without their outliers: see journal/batch-norm-outliers.md."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 import numpy as np
 import torch
@@ -65,6 +66,17 @@ class BatchAverages:
         shifted = torch.cat([moments[None], self.recent_moments[:-1]])
         shifted[1] = moments.where(shifted[1].isnan(), shifted[1])  # A first batch counts twice, to confirm the second.
         self.recent_moments = shifted.where(is_valid, self.recent_moments)
+
+    @contextmanager
+    def ignore_further_calls(self) -> Iterator[None]:
+        """Within the block, the layers that have measured a call of this batch measure no other."""
+        for normalizer, version in zip(self._normalizers, self._count_versions, strict=True):
+            normalizer.is_suspended = normalizer.eager_batch_count > 0 or normalizer.batch_count._version != version
+        try:
+            yield
+        finally:
+            for normalizer in self._normalizers:
+                normalizer.is_suspended = False
 
     def read_moments(self, accepts_outliers: bool = False) -> tuple[Doubles, Doubles]:
         """Returns the averages and each channel's forward calls since `reset`; NaN and 0 without a measurement.

@@ -1,6 +1,7 @@
 """All that a round does for BatchNorm: the fleet's statistics, calibration, the gradient clip and the refusals."""
 
 from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 
 import numpy as np
@@ -77,6 +78,10 @@ class BatchNormControl:
         """Call once before each optimizer step of a round. It can run inside a compiled function."""
         if self._fleet and self._config.run.clip_gradients is not False:
             self._clips[optimizer_index].clip_gradients()
+
+    def ignore_trial(self) -> AbstractContextManager[None]:
+        """Enter for each repeated call of a step's closure, whose weights a line search may set to any size."""
+        return self._fleet.layers.averages.ignore_further_calls() if self._fleet else nullcontext()
 
     def record_step(self) -> None:
         """Call after each optimizer step. It can run inside a compiled function."""

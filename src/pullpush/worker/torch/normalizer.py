@@ -42,6 +42,8 @@ class Normalizer:
         self.discarded_averages = self._zeros.clone(), self._zeros.clone()
         """Receive the calls with `momentum=0`, and are never read. A rate of 0 would pass on NaN."""
         self.eager_batch_count = 0
+        self.is_suspended = False
+        """Whether calls stay out of the statistics, whatever their `momentum`."""
         self.is_captured = False
         """Whether a CUDA graph may repeat a call, which changes no tensor's version."""
         self.value_count = self._zeros.clone()
@@ -80,6 +82,7 @@ class Normalizer:
 
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None, is_measured: bool) -> Tensor:
         """Returns the layer's output, in place of `batch_norm`. `is_measured` affects only the statistics."""
+        is_measured = is_measured and not self.is_suspended
         has_own_affine = gain is self.own_affine[0] and bias is self.own_affine[1]
         if not has_own_affine:
             self.has_other_affine.fill_(1)

@@ -153,9 +153,11 @@ class StepHooks:
 
         def compute_loss(*arguments: Any, **options: Any) -> Any:
             nonlocal call_count
+            if (call_count := call_count + 1) > 1:
+                with self._batch_norm.ignore_trial():
+                    return closure(*arguments, **options)
             loss = closure(*arguments, **options)
-            if (call_count := call_count + 1) == 1:
-                self._transform_gradients(index)
+            self._transform_gradients(index)
             return loss
 
         if "closure" in options:
