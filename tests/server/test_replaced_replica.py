@@ -47,6 +47,8 @@ def test_replacement_counts_once_every_peer_knows_its_address(cluster, peer_host
         "replica-1": create_status(cluster.config, peer_host, is_ready=False),
         "replica-2": create_status(cluster.config, "new", is_ready=False),
     }
+    # An emptied directory beside the moved one would be no proof (LOSS-1004), but both peers have been ready before.
+    statuses |= {name: replace(statuses[name], ready_move_count=0) for name in ("replica-0", "replica-1")}
     view = ReplicaView(cluster.config, statuses)
     assert find_missing_proof(view, None) is None
     assert has_announced_address(view, "replica-2") == (peer_host == "new")

@@ -1,0 +1,25 @@
+# TEST-1002: checks that were loosened after failing runs
+
+**Found by** a review of the commits up to release 0.5.0. A second reader, who wrote none of the changes, has now judged each by reading. Three are not restored yet.
+
+| Change | Judgment | What restores it |
+|---|---|---|
+| The quorum's range, after seed 8318 | Still loose. A default quorum that should rise and does not passes. Requiring the file's value would be wrong, since Q rightly follows the contributing workers. | `check_quorum_changes` computes each rise with its own formula: `max(Q, min(default(contributing), default(counted)))`. Add the defect "Q never rises after `drain --undo`", and repeat that seed's faults. |
+| The spares' niceness | Still loose. The suite runs a patched `pullpush workers`. | Start the real command, and give the other workers and the readers the same niceness. A timeout is then the product's bug. |
+| The pardon test | Its assertions are as strict, but one interleaving is lost. | Add a case in which the worker returns while the paused round cannot commit. |
+| The audit's tolerance | Restored by [the exact check](wrong-501-site-sum-rounding.md). | It lacks a test of honest 4-bit uploads with site sums on several seeds, and its real runs precede [the dither](wrong-1002-small-site-rounded-away.md). After a lost sketch, a forgery at 12 workers passes. |
+
+The long suite draws its faults from the catalog, which has gained a kind. So an earlier seed must be repeated with its recorded faults; the same number now runs others.
+
+## Tests that the fixes of release 0.7.0 changed
+
+Second readers judged these by reading, and ran no mutation.
+
+| Change | Judgment |
+|---|---|
+| [The reverted correction](test-1001-reverted-correction.md) | Accepted, and stricter on the whole. It does not check that the newest stored correction is the one loaded, as it did not before. |
+| `seed=0` in the audited fault runs | As strict. They never use the derived seed. |
+| A host that is replaced under its name | No checker changed. Only the long suite draws that fault. |
+| The residuals' reference, and the gate's margin | As strict, and stricter. |
+| The shuffle's order limit | Accepted. The new test no longer covers charging a failed delivery. |
+| A two-class case of the gate | Not accepted: it hid [a regression](wrong-1025-evaluator-classes.md), which was then narrowed to two classes without a baseline. |
