@@ -103,6 +103,7 @@ def test_variable_that_selects_kernels_is_compared_at_joining(monkeypatch, name)
     expected = describe_environment(model)
     monkeypatch.setenv(name, "1")
     monkeypatch.setenv("TORCHINDUCTOR_CACHE_DIR", "/cache")
+    monkeypatch.setenv("PYTHONHASHSEED", "43")  # HANG-1141: `seed_everything(seed + rank)` sets it, to no effect.
     assert describe_difference(describe_environment(model), expected) == [f"{name} is '1', but the auditor's is None"]
 
 
