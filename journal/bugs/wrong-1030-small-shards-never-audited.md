@@ -8,6 +8,8 @@
 
 **Fix.** The large shards get half of the random picks. In addition, a worker is picked once 4N audits have gone to others, which bounds its wait to 5N audits and takes at most a quarter of the picks. Audits of workers without weight still go first.
 
+On real processes, the attacker was then convicted within 71 audits, and the run ended at 64.0 against the 64.4 of the earlier fault-free run (one run, measured on one machine).
+
 **Cost.** A dominant shard is audited less often. The simulator's tests of dominant attackers still pass. The bound is in audits and not in rounds, since the auditors' speed is not the leader's to decide: live auditors that are far too slow cause no degraded exit.
 
 **Test.** `test_every_worker_is_picked_within_five_audits_per_worker_whatever_the_shard_sizes` in `tests/algorithm/test_audit_verdicts.py`.

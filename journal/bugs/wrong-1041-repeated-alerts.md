@@ -4,7 +4,7 @@
 
 **Cause.** A mismatch raised an alert, the missing state of its second replay raised another, and the worker then had a second life.
 
-**Fix.** A worker that has had no weight since its last failure raises no alert. One that withholds the state for its second replay is retired. This attack now raises one alert for each attacker, in place of four.
+**Fix.** A worker that has had no weight since its last failure raises no alert. One that withholds the state for its second replay is retired. This attack now raises one alert for each attacker, in place of four. Its accuracy on real processes was not measured again.
 
 **Rejected, by argument.** Scaling the alert by the failed worker's weight would end the defense against backdoors, in which one small worker's failure takes back the work of all attackers: see [taking-back.md](../taking-back.md).
 
