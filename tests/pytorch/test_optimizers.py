@@ -70,7 +70,7 @@ def test_several_steps_per_batch_may_pass_the_end_of_a_round(tmp_path):
     model = create_classifier()
     rates = []
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-    scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / 100)
+    scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / 50)
     with start_cluster(tmp_path, model, rounds=4, local_steps=10) as cluster:
         with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=0) as worker:
             for batch in worker.iterate(create_batches(0)):
@@ -80,7 +80,7 @@ def test_several_steps_per_batch_may_pass_the_end_of_a_round(tmp_path):
                     scheduler.step()
         assert [record.sealed[0].steps for record in read_records(cluster)] == [10] * 4
     assert rates == pytest.approx(
-        [0.01 * (1 - (10 * index + step) / 100) for index in range(4) for step in (0, 3, 6, 9)]
+        [0.01 * (1 - (10 * index + step) / 50) for index in range(4) for step in (0, 3, 6, 9)]
     )
 
 
