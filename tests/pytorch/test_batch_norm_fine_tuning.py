@@ -279,3 +279,15 @@ def test_negligible_rate_does_not_move_the_buffers_by_the_batches_noise(tmp_path
 
     model, _ = train_night(tmp_path, create_backbone(), [IMAGES], forward=forward)
     assert_same_function(model, create_backbone(), IMAGES, tolerance=1e-4)
+
+
+@pytest.mark.parametrize("start", [None, "keep"])
+def test_keep_calibrates_a_layer_with_a_small_batch_count(start):
+    """WRONG-1124"""
+    layer = nn.BatchNorm2d(IMAGES.shape[1])
+    layer(IMAGES)
+    batch_norm = FleetBatchNorm(layer, 10)
+    current = create_round(1, 10, unmeasured_layers=(0,), start=start)
+    report = run_round(batch_norm, layer, current, lambda _: layer(IMAGES))
+    batch_norm.close()
+    assert report.is_calibration == (start == "keep")

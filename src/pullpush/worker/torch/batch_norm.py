@@ -99,7 +99,8 @@ class FleetBatchNorm:
         self._configure_mean_limits(current)
         buffers = layers.read_buffers()
         is_unmeasured = self.catalog.create_mask(current.batch_norm.unmeasured_layers)
-        is_trained = statistics.find_trained_layers(buffers) & ~layers.find_barely_trained_layers()
+        is_kept = is_unmeasured & (current.batch_norm.start == "keep")
+        is_trained = statistics.find_trained_layers(buffers) & (is_kept | ~layers.find_barely_trained_layers())
         is_reset = is_trained & is_unmeasured & (current.batch_norm.start == "reset")
         is_trained &= ~is_reset
         statistics.offsets.forget(is_reset[layers.channels.layer_indices])
