@@ -11,7 +11,7 @@ import msgspec
 
 from pullpush import Client
 from pullpush.algorithm.rules.coordinate_wise import MedianRule
-from pullpush.protocol import roster_changes, routes
+from pullpush.protocol import membership_validation, roster_changes, routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.roster import Roster
@@ -174,6 +174,7 @@ def lower_quorum_to_contributors(name):
 def ignore_handovers(name):
     """The servers admit the first host of each index."""
     Roster.hosts = property(lambda self: self.first_hosts)
+    membership_validation._find_handover_problem = lambda before, after: None  # It would refuse this defect's result.
 
 
 def delay_loading(name):
