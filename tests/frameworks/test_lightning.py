@@ -240,8 +240,8 @@ def test_start_after_the_final_round_saves_the_final_model(tmp_path):
     """WRONG-1107"""
     with start_cluster(tmp_path / "run", Classifier(), rounds=3, local_steps=1) as cluster:
         fit(Classifier(), tmp_path, cluster.config.path)
-        fit(Classifier(), tmp_path, cluster.config.path, callbacks.ModelCheckpoint(tmp_path, save_last=True))
-        torch.testing.assert_close(dict(torch.load(tmp_path / "last.ckpt")["state_dict"]), read_state_dict(cluster))
+        fit(Classifier(), tmp_path, cluster.config.path, callbacks.ModelCheckpoint(tmp_path, "{step}"))
+        torch.testing.assert_close(dict(torch.load(tmp_path / "step=3.ckpt")["state_dict"]), read_state_dict(cluster))
 
 
 def test_sigterm_gives_a_nonzero_exit_code(tmp_path):
