@@ -82,3 +82,10 @@ def test_names_are_found_behind_any_wrapper_that_has_none():
     assert find_class_labels(StackDataset(create_dataset(), create_dataset(classes=NAMES))) == list(enumerate(NAMES))
     wrapper.classes = ["animal"]
     assert find_class_labels(DataLoader(wrapper)) == [(0, "animal")]
+
+
+def test_auxiliary_dataset_with_other_names_is_not_refused():
+    """OTHER-1153"""
+    wrapper = Dataset()
+    wrapper.dataset, wrapper.backgrounds = create_dataset(classes=NAMES), create_dataset(classes=["fractal"])
+    assert find_class_labels(DataLoader(wrapper)) == []

@@ -64,3 +64,11 @@ def test_criterion_with_a_finite_optimum_is_refused():
             AdjustedLoss(criterion, [9, 1, 0])
     for criterion in (nn.BCEWithLogitsLoss(), nn.MultiMarginLoss(), compute_soft_loss):
         AdjustedLoss(criterion, [9, 1, 0])
+
+
+def test_class_indices_may_have_a_class_axis_of_one():
+    """WRONG-1150"""
+    logits, labels, options = torch.eye(3), torch.tensor([2, 1, 2]), {"worker_count": 256}
+    expected = AdjustedLoss(nn.CrossEntropyLoss(), [9, 1, 1], **options)(logits, labels)
+    criterion = AdjustedLoss(lambda x, y: functional.cross_entropy(x, y.squeeze(1)), [9, 1, 1], **options)
+    torch.testing.assert_close(criterion(logits, labels[:, None]), expected)

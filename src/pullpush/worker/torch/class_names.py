@@ -7,27 +7,10 @@ least half of the workers with that class or index, contradict it. Lists of over
 
 from collections.abc import Iterable, Iterator, Mapping
 
-from torch.utils.data import DataLoader, Dataset
+from torch.utils.data import ChainDataset, ConcatDataset, DataLoader, Dataset
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.loader_contents import list_values
-
-
-def _has_classes(source: object) -> bool:
-    return hasattr(source, "class_to_idx") or hasattr(source, "classes")
-
-
-def _list_datasets(loader: object) -> Iterator[object]:
-    """Yields the outermost datasets that name their classes. A wrapper with names of its own may have mapped them."""
-    pending, visited_ids = [loader], set()
-    for source in pending:
-        if id(source) in visited_ids:
-            continue
-        visited_ids.add(id(source))
-        if _has_classes(source):
-            yield source
-        else:
-            pending += [value for value in list_values(source) if isinstance(value, Dataset | DataLoader)]
 
 
 def _read_labels(dataset: object) -> Iterator[tuple[int, str]]:
@@ -48,20 +31,31 @@ def _read_labels(dataset: object) -> Iterator[tuple[int, str]]:
 
 
 def find_class_labels(loader: object) -> list[tuple[int, str]]:
-    """Returns the entries of each dataset's `class_to_idx`, or else `classes`.
+    """Returns the entries of `class_to_idx`, or else `classes`, of the outermost datasets that have either.
 
     Raises ConfigError if two parts of a concatenated dataset give one label index to different classes.
     """
+    return [(label, name) for label, names in _collect_names(loader, set()).items() for name in names]
+
+
+def _collect_names(source: object, visited_ids: set[int]) -> dict[int, set[str]]:
     names_by_label: dict[int, set[str]] = {}
-    for dataset in _list_datasets(loader):
-        part: dict[int, set[str]] = {}
-        for label, name in _read_labels(dataset):
-            part.setdefault(label, set()).add(name)
-        for label, names in sorted(part.items()):
-            if names_by_label.setdefault(label, names) != names:
-                raise ConfigError(
-                    f"label index {label} is the class {min(names_by_label[label])!a} in one part of the dataset and "
-                    f"{min(names)!a} in another; give all parts the same `class_to_idx`, or, if the script maps the "
-                    "labels itself, pass the resulting classes as `Worker(..., class_names=...)`"
-                )
-    return [(label, name) for label, names in names_by_label.items() for name in names]
+    if id(source) in visited_ids:
+        return names_by_label
+    visited_ids.add(id(source))
+    if hasattr(source, "class_to_idx") or hasattr(source, "classes"):
+        for label, name in _read_labels(source):
+            names_by_label.setdefault(label, set()).add(name)
+        return names_by_label
+    for part in (value for value in list_values(source) if isinstance(value, Dataset | DataLoader)):
+        for label, names in sorted(_collect_names(part, visited_ids).items()):
+            if names_by_label.setdefault(label, names) == names:
+                continue
+            if not isinstance(source, ConcatDataset | ChainDataset):
+                return {}  # One of the datasets is auxiliary, such as backgrounds, and nothing says which.
+            raise ConfigError(
+                f"label index {label} is the class {min(names_by_label[label])!a} in one part of the dataset and "
+                f"{min(names)!a} in another; give all parts the same `class_to_idx`, or, if the script maps the "
+                "labels itself, pass the resulting classes as `Worker(..., class_names=...)`"
+            )
+    return names_by_label

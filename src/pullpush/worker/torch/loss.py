@@ -52,14 +52,16 @@ class AdjustedLoss(nn.Module):
         self._offsets = self._offsets.to(logits.device)
         self._classes = self._classes.to(logits.device)
         class_axis_shape = [-1] + [1] * (logits.ndim - 2)
-        if targets.ndim == logits.ndim:
+        has_probabilities = targets.shape == logits.shape
+        if has_probabilities:
             target_probabilities = targets
         else:
-            is_target = targets.unsqueeze(1) == self._classes.view(class_axis_shape)
+            labels = targets if targets.ndim == logits.ndim else targets.unsqueeze(1)  # Some have a class axis of 1.
+            is_target = labels == self._classes.view(class_axis_shape)
             target_probabilities = is_target.to(torch.get_default_dtype())
         offsets = self._offsets.view(class_axis_shape)
         logits = logits + (offsets - self._margin * target_probabilities)
-        if targets.ndim == logits.ndim:  # The part that all classes share is smoothing, as from timm's Mixup.
+        if has_probabilities:  # The part that all classes share is smoothing, as from timm's Mixup.
             floor = targets.amin(1, keepdim=True)
             targets = targets + floor * (len(offsets) * offsets.softmax(0) - 1)
         if (cross_entropy := convert_to_cross_entropy(self.criterion)) is None:
