@@ -43,6 +43,8 @@ One file per design decision, with the options that were tried and those that fa
 | | [transport](transport.md) | HTTP and WebSockets over mutual TLS |
 | | [slow-hosts](slow-hosts.md), [snapshot-catch-up](snapshot-catch-up.md) | Slow and cut servers; a replica that votes before it is complete |
 | | [retention](retention.md) | Deleting the rounds that an archive has verified |
+| | [machine-identity](machine-identity.md), [write-quorum](write-quorum.md), [membership-validation](membership-validation.md) | Two machines of one name; one rule for a durable write, and one for a valid change |
+| | [archive-destination](archive-destination.md) | An archive that does not trust its destination |
 | Speed | [round-time](round-time.md) | The pipeline of a round |
 | | [aggregator-memory](aggregator-memory.md), [server-memory](server-memory.md) | Peak memory, and growth over a run |
 | | [baseline](baseline.md), [peer-benchmarks](peer-benchmarks.md) | The first whole version; tuning the peers fairly |
@@ -60,6 +62,7 @@ One file per design decision, with the options that were tried and those that fa
 | | [method-interfaces](method-interfaces.md), [plumbing](plumbing.md) | Rules, outer optimizers and channels; shared plumbing and the import order |
 | | [run-statistics](run-statistics.md) | Statistics come from the commit records |
 | | [ranks](ranks.md), [frameworks](frameworks.md), [moving-averages](moving-averages.md) | DDP ranks as one worker; epochs, trainers and several optimizers; averages that follow the commits |
+| | [loader-changes](loader-changes.md), [module-between-rounds](module-between-rounds.md) | Following what a script does to its loader and its module |
 | | [training-metrics](training-metrics.md), [compare](compare.md) | What a record stores of logged values; the every-step baseline of an unchanged script |
 | | [warm-start](warm-start.md), [object-storage](object-storage.md) | Checkpoints with other classes; archives and exports at URLs |
 | | [launching](launching.md) | Slurm, Kubernetes, and `init` without a GPU |
@@ -77,6 +80,7 @@ One file per design decision, with the options that were tried and those that fa
 | Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [forged-state](forged-state.md) | The rule for replay audits; simulated attacks; a state that was forged before the replayed rounds |
 | | [audit-leader](audit-leader.md), [auditor](auditor.md), [real-audits](real-audits.md) | Convictions, missing states and failovers; the worker's side, the self-test, and what convicted honest workers; runs with real attackers |
 | | [taking-back](taking-back.md) | Undoing the recent attack after a failed audit, and the quarantine |
+| | [standing](standing.md) | One owner for each decision about a worker |
 | | [worker-choices](worker-choices.md) | What a worker can still choose |
 | | [faulty-auditors](faulty-auditors.md) | Faulty auditors, and scripts that stop replaying |
 | Checks | [fault-checker](fault-checker.md), [fault-runs](fault-runs.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |

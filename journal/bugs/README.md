@@ -39,6 +39,17 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [LOSS-62: a `resume --round 0` from before a move started the run again](loss-62-resume-before-a-move.md)
 - [LOSS-63: one edit moved two of three replicas beside a lagging third](loss-63-majority-moved-at-once.md)
 - [LOSS-70: `run` committed rounds again from an older data directory](loss-70-outdated-local-data.md)
+- [LOSS-1001: a second machine under a live server's name forked the run](loss-1001-same-name-host-forks-run.md)
+- [LOSS-1002: a confirmed drain or revocation was on one host only](loss-1002-change-on-one-host.md)
+- [LOSS-1003: `init` moved a replica while another was behind](loss-1003-move-ignores-lagging-replica.md)
+- [LOSS-1004: two moved hosts and an emptied third started the run again](loss-1004-moves-start-a-new-run.md)
+- [LOSS-1010: `run --set run.initial_model=FILE` overwrote that file](loss-1010-overwritten-initial-model.md)
+- [LOSS-1011: `shuffle` deleted source files that were linked into its output](loss-1011-linked-shuffle-source.md)
+- [LOSS-1012: a forgotten `archive --follow` wrote into the next run's archive](loss-1012-follower-writes-into-next-archive.md)
+- [LOSS-1013: a repeated `archive` made a verified backup unreadable](loss-1013-repeated-archive-invalidates-backup.md)
+- [LOSS-1014: `archive --follow` and `wait` succeeded after the only copy of a round was lost](loss-1014-lost-round-is-not-reported.md)
+- [LOSS-1015: the only copy went to a new bucket or to `./localhost/`, and an export hid an archive](loss-1015-url-names-another-location.md)
+- [LOSS-1016: a repeated `run` moved the user's files out of `run.data_directory`](loss-1016-moved-dataset.md)
 
 ## Wrong results
 
@@ -172,6 +183,68 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [WRONG-281: `check` passed a differing cluster file right after the start](wrong-281-check-after-start.md)
 - [WRONG-501: an honest drift correction failed its audit at 3 bits](wrong-501-site-sum-rounding.md)
 - [WRONG-620: a slow restart suspended an honest worker](wrong-620-long-restart.md), and WRONG-621
+- [WRONG-460: a moving average is missed, or reset in every round](wrong-460-average-missed-or-reset.md)
+- [WRONG-1001: a host that was replaced under its name gave readers an old head](wrong-1001-same-name-host-serves-old-head.md)
+- [WRONG-1002: 3-bit sums removed a small site's update from its round](wrong-1002-small-site-rounded-away.md)
+- [WRONG-1003: `init` reported a reverted move as applied](wrong-1003-reverted-move.md)
+- [WRONG-1010: with one `run.data_directory`, night 2 returned night 1's model](wrong-1010-shared-data-directory.md)
+- [WRONG-1011: `verify` passed an archive without its cluster file, and `export` dropped the gate's floor](wrong-1011-verify-ignores-cluster-file.md)
+- [WRONG-1012: a shuffle silently dropped samples](wrong-1012-dropped-samples.md)
+- [WRONG-1020: a metric's margin followed the untrained model](wrong-1020-gate-margin.md)
+- [WRONG-1021: `export` wrote the model that `wait` had rejected](wrong-1021-export-skips-gate.md)
+- [WRONG-1022: `export --best` wrote round 0, and ignored the floor](wrong-1022-export-best.md)
+- [WRONG-1023: overruling the gate once turned it off for all later nights](wrong-1023-inherited-override.md)
+- [WRONG-1024: repeating `wait --evaluator` turned a rejection into a pass](wrong-1024-repeated-wait.md)
+- [WRONG-1025: the evaluator's class order, and untrained two-class networks](wrong-1025-evaluator-classes.md)
+- [WRONG-1030: the smaller shards got no random audit](wrong-1030-small-shards-never-audited.md)
+- [WRONG-1031: the only holder of a new class lost its weight and its index](wrong-1031-new-class-holder-replaced.md)
+- [WRONG-1032: workers with the weight 1e-12 counted toward Q](wrong-1032-quarantined-workers-in-quorum.md)
+- [WRONG-1033: after a worker was added, honest hosts were convicted](wrong-1033-added-worker-convicts-hosts.md)
+- [WRONG-1034: a replay ran other kernels than the worker, which was convicted](wrong-1034-replay-runs-other-kernels.md)
+- [WRONG-1035: a cut or slow link to an auditor retired the workers behind it](wrong-1035-cut-or-slow-auditor-link.md)
+- [WRONG-1036: spares replaced hosts that had recovered, were new or were just pardoned](wrong-1036-spares-replace-healthy-hosts.md)
+- [WRONG-1037: an accusation never ended while the second auditor was down](wrong-1037-absent-second-auditor.md)
+- [WRONG-1038: a failover forgot a mismatch, and an absent auditor's environment](wrong-1038-failover-forgets-audits.md)
+- [WRONG-1039: with auditors, two DataLoaders get the same order and augmentation](wrong-1039-one-seed-for-two-loaders.md)
+- [WRONG-1040: attackers that ignored requests for their states kept their weight](wrong-1040-silent-attackers.md)
+- [WRONG-1041: attackers that failed audits on purpose cost three points](wrong-1041-repeated-alerts.md)
+- [WRONG-1042: a false update in the last round is never audited (open)](wrong-1042-last-round-strike.md)
+- [WRONG-1043: one NaN sample used up every spare](wrong-1043-nan-sample-uses-spares.md)
+- [WRONG-1050: BatchNorm's momentum was read between batches](wrong-1050-momentum-between-batches.md)
+- [WRONG-1051: a few bad batches damaged BatchNorm's buffers for good](wrong-1051-bad-batches.md)
+- [WRONG-1052: what a script wrote between epochs was discarded](wrong-1052-discarded-changes.md)
+- [WRONG-1053: equally seeded transforms for inputs and masks get different seeds](wrong-1053-paired-generators.md)
+- [WRONG-1054: a change of the dataset or of `collate_fn` at an epoch's start does not take effect](wrong-1054-stale-loader.md)
+- [WRONG-1055: every night draws the same samples, and a restart can repeat batches](wrong-1055-repeated-samples.md)
+- [WRONG-1056: a moving average has random weights after a restart](wrong-1056-average-unknown-after-restart.md)
+- [WRONG-1057: epochs are omitted or repeated, and nested `unfreeze` depends on the order](wrong-1057-omitted-epochs.md)
+- [WRONG-1058: a function's schedule of the wrong length is accepted, and timm's ignores its unit](wrong-1058-schedule-length-and-unit.md)
+- [WRONG-1059: the trainers' own counters do not follow the run](wrong-1059-counters-of-the-trainers.md)
+- [WRONG-1060: label smoothing under `AdjustedLoss` cost 11 points](wrong-1060-label-smoothing.md)
+- [WRONG-1061: a warm-up from a rate near zero blows up the drift correction](wrong-1061-correction-in-a-warm-up.md)
+- [WRONG-1062: master weights undid every commit, and a transposed tie was averaged twice](wrong-1062-master-weights.md)
+- [WRONG-1063: class names were not compared behind a wrapper, or between two holders](wrong-1063-hidden-class-names.md)
+- [WRONG-1064: a crash in the last round gives exit code 0, and a caught hook error gives 6](wrong-1064-exit-codes-of-late-crashes.md)
+- [WRONG-1065: the trial steps of a line search entered BatchNorm's statistics](wrong-1065-line-search.md)
+- [WRONG-1101: a look at a rejected run made the gate pass it](wrong-1101-other-metric-overrules-gate.md)
+- [WRONG-1102: the preconditioner's pass left cached values in the model](wrong-1102-stale-cache.md)
+- [WRONG-1103: a backbone that the loop froze kept moving](wrong-1103-frozen-later.md)
+- [WRONG-1104: a parameter that the loop clamps is committed outside its range (open)](wrong-1104-clamped-parameter.md)
+- [WRONG-1105: the clip's limit decayed to zero](wrong-1105-clip-decays.md)
+- [WRONG-1106: with Adam, outputs of different scales in one layer cost 17 points](wrong-1106-outputs-of-different-scales.md)
+- [WRONG-1107: after a kill in the last round, the last checkpoint is an old local model](wrong-1107-last-checkpoint-after-a-late-restart.md)
+- [WRONG-1108: with two DDP wrappers, the export keeps their `module.` prefixes](wrong-1108-prefixes-of-nested-wrappers.md)
+- [WRONG-1110: an auditor's nearly full disk suspended and retired honest workers](wrong-1110-auditor-disk-suspends-workers.md)
+- [WRONG-1111: an earlier audit ended the wait for a worker that was down](wrong-1111-running-audit-ends-deferral.md)
+- [WRONG-1112: a returning worker was suspended while it downloaded the model](wrong-1112-slow-rejoin-fails-audit.md)
+- [WRONG-1113: a worker with a deferred audit had no weight while its auditor was down](wrong-1113-deferred-audit-outlasts-auditor.md)
+- [WRONG-1120: a BatchNorm warm start was never degraded for too few steps](wrong-1120-calibration-hides-missing-steps.md)
+- [WRONG-1121: `compare` hid the cost of local steps](wrong-1121-compare-baseline.md)
+- [WRONG-1122: a repeated `init --initial-model FILE -- COMMAND` ignored the command](wrong-1122-repeated-init-ignores-command.md)
+- [WRONG-1123: a template's quorum was kept for a much larger fleet](wrong-1123-template-quorum.md)
+- [WRONG-1124: a checkpoint without BatchNorm's counters lost its buffers](wrong-1124-missing-counter.md)
+- [WRONG-1125: an inner table of another length is taken for a change of classes](wrong-1125-inner-table.md)
+- [WRONG-1150: `AdjustedLoss` rewrote class indices of the shape [batch, 1]](wrong-1150-labels-with-class-axis.md)
 
 ## Accuracy
 
@@ -234,6 +307,9 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [SECURITY-35: dropping a host after an incomplete `init` readmitted the revoked machine](security-35-shift-after-incomplete-init.md)
 - [SECURITY-36: a template readmitted a worker that another operator machine had revoked](security-36-revocation-from-second-machine.md)
 - [SECURITY-780: a pinned round expired while its worker was absent](wrong-620-long-restart.md#security-780-the-wait-also-protected-a-pinned-round)
+- [SECURITY-1001: a convicted host got a certificate in the next run](security-1001-convicted-host-admitted.md)
+- [SECURITY-1002: a host with only an etcd member got the operator's key](security-1002-etcd-host-gets-operator-key.md)
+- [SECURITY-1003: a presigned URL's signature was printed](security-1003-presigned-url-is-printed.md)
 
 ## Stalls and crashes
 
@@ -348,6 +424,21 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [HANG-360: one worker's header stopped the whole run](hang-360-large-integer-in-a-header.md)
 - [HANG-480: an outgoing connection took the port of a local server](hang-480-ephemeral-port.md)
 - [A replica that was slow once stayed slow](hang-slow-replica-flooded.md)
+- [HANG-1001: an invalid `change_membership` crashed every leader](hang-1001-invalid-membership.md)
+- [HANG-1002: a deposed leader reset the aggregators' roster](hang-1002-deposed-leader.md)
+- [HANG-1005: `revoke` and a hand edit paused a run that had its quorum](hang-1005-connected-quorum.md)
+- [HANG-1010: `archive --follow` hung on a request or after a deadline, and exited in two outages](hang-1010-follower-hangs-or-exits.md)
+- [HANG-1011: in an audited run, `--keep-rounds` could not free a full disk](hang-1011-audited-run-cannot-free-full-disk.md)
+- [HANG-1030: draining convicted workers paused the run](hang-1030-drained-convicts.md)
+- [HANG-1032: a dataset that changes at an epoch's start makes honest replays differ](hang-1032-loader-differs-in-replay.md)
+- [HANG-1033: replays lost the first entry of `PYTHONPATH`](hang-1033-replay-drops-pythonpath.md)
+- [HANG-1050: a Lightning worker that gets SIGTERM is never restarted](hang-1050-handled-sigterm.md)
+- [HANG-1051: one bad sample ends every restart, and an infinite sampler with a length blocks it](hang-1051-restart-never-passes-a-batch.md)
+- [HANG-1101: a Trainer with `enable_jit_checkpoint` is never restarted after SIGTERM](hang-1101-trainer-returns-after-sigterm.md)
+- [HANG-1102: Accelerate wraps a single process's model in DDP, and `unfreeze` crashes](hang-1102-wrapper-of-one-rank.md)
+- [HANG-1103: a worker that loads its checkpoint after a kill in round 1 exits for good](hang-1103-checkpoint-of-the-first-round.md)
+- [HANG-1114: after `resume`, an accused worker awaited a replay that could not start](hang-1114-resume-strands-accused-worker.md)
+- [HANG-1141: `seed_everything(seed + rank)` had all workers but one refused](hang-1141-rank-seed-refuses-workers.md)
 
 ## Other bugs
 
@@ -370,6 +461,9 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [OTHER-50: pruning during a run raised a bare KeyError](other-50-pruning.md)
 - [OTHER-60: a truncated sketch seed was accepted](other-60-truncated-sketch-seed.md)
 - [OTHER-660: a worker that started slowly lost its index to a spare](other-660-slow-start.md)
+- [OTHER-1001: a repeated `init` refused a move that was in force](other-1001-repeated-move.md)
+- [OTHER-1010: a moved archive was adopted only if its path sorted later, and only S3 URLs worked](other-1010-moved-archive-and-other-schemes.md)
+- [OTHER-1153: a wrapper with an auxiliary dataset was refused](other-1153-auxiliary-dataset.md)
 
 ## Tests
 
@@ -381,3 +475,5 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [TEST-6: a test's injected damage did not always reach etcd](test-6-invisible-damage.md)
 - [TEST-7: two fault tests expected exactly three contributions](test-7-delivered-before-kill.md)
 - [TEST-8: a test counted the connections of an aggregator that had no slice](test-8-late-aggregator.md)
+- [TEST-1001: the checker took a reverted drift correction for a gain](test-1001-reverted-correction.md)
+- [TEST-1002: checks that were loosened after failing runs](test-1002-loosened-checks.md)

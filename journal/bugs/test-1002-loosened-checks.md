@@ -23,3 +23,7 @@ Second readers judged these by reading, and ran no mutation.
 | The residuals' reference, and the gate's margin | As strict, and stricter. |
 | The shuffle's order limit | Accepted. The new test no longer covers charging a failed delivery. |
 | A two-class case of the gate | Not accepted: it hid [a regression](wrong-1025-evaluator-classes.md), which was then narrowed to two classes without a baseline. |
+| The audited rule's property "weight if and only if no verdict" | Weaker for the quorums 7 and 9, where a worker may now be left out. With the quorum 100 it is the old property. |
+| The fairness test of a successor | Weaker: nothing now shows that a successor repeats an audit from its stored history. Not restored. |
+| The test of a worker that waits for its auditor | Narrower: it no longer restarts the servers. Not restored. |
+| ACCURACY-624's expected failure, moved to seed 2 | Accepted, since the bug stays visible, and its comment has all three seeds. |

@@ -250,6 +250,7 @@ def test_at_most_f_workers_that_resemble_a_failed_one_have_no_weight_until_they_
     assert fleet.run_rounds(10, shifts=shifts).min() > 0.9
     fleet.audit_worker(0, Outcome.MISMATCH)
     fractions = fleet.run_rounds(2, shifts=shifts)
+    assert fractions[0] == 0
     quarantined = np.flatnonzero(fractions == 0)[1:]
     assert len(quarantined) == min(similar_count, 4) and quarantined.max() <= similar_count
     for _ in range(2):  # The first pin is of a round before the failure.

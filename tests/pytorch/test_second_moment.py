@@ -87,3 +87,15 @@ def test_normalized_first_moment_of_adopt_does_not_raise_its_second_moment():
     optimizer.state[parameter] = {"step": 10_000, "exp_avg": torch.full((2,), 0.5), "exp_avg_sq": second_moment}
     average_second_moments(optimizer, {parameter}, 0)
     assert second_moment.tolist() == pytest.approx([2e-6, 2e-6])
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-1106: one output with large gradients sets the step of all")
+def test_logits_keep_their_step_beside_an_unnormalized_regression_output():
+    weight = nn.Parameter(torch.zeros(9, 4))
+    optimizer = torch.optim.Adam([weight], lr=1)
+    for step_index in range(40):
+        previous = weight.detach().clone()
+        weight.grad = torch.tensor([1.0] * 8 + [1000]).outer(torch.ones(4))
+        optimizer.step()
+        average_second_moments(optimizer, {weight}, step_index)
+    assert (previous - weight.detach())[0, 0] > 0.3
