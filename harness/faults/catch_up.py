@@ -62,8 +62,7 @@ def _replace_host(cluster, site, state):
         cluster.start(*hosts)
         return []
     remaining = set(cluster.get_names("replica")).difference(replicas)
-    required_count = 1 if state == "killed" else cluster.config.replica_majority
-    cluster.record_copies(f"init moved the {state} host {site}", rounds, remaining, required_count)
+    cluster.record_copies(f"init moved the {state} host {site}", rounds, remaining, cluster.config.replica_majority)
     former_names = list(map(cluster.retire_process, hosts))
     cluster.kill(*former_names)
     for name in hosts:

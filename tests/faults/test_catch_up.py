@@ -20,14 +20,14 @@ def test_rounds_commit_without_the_only_replica_that_has_the_history(tmp_path):
         assert find_violations(cluster.collect_evidence()) == {}
 
 
-@pytest.mark.parametrize(("state", "cause"), [("killed", "may drop the last copy"), ("running", "on a minority")])
-def test_replacing_every_host_without_waiting_drops_no_round(tmp_path, state, cause):
+@pytest.mark.parametrize("state", ["killed", "running"])
+def test_replacing_every_host_without_waiting_drops_no_round(tmp_path, state):
     with FaultCluster(tmp_path, has_host_per_site=True) as cluster:
         cluster.start_all()
         inject_fault(cluster, random.Random(0), f"membership: replaced every {state} server host during catch-up")
         evidence = cluster.collect_evidence()
     assert find_violations(evidence) == {}
-    assert any(cause in event.error for event in evidence.events[Requested])
+    assert any("on a minority" in event.error for event in evidence.events[Requested])
 
 
 def test_replica_that_hides_its_missing_rounds_violates_reported_copies(tmp_path):

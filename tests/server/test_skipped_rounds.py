@@ -163,7 +163,9 @@ def test_description_of_rounds_is_bounded():
         ((ALL_ROUNDS, ALL_ROUNDS, LATE_ROUNDS), "would leave rounds 0 to 63 on a minority"),
         ((LATE_ROUNDS, ALL_ROUNDS, ALL_ROUNDS), None),
         ((LATE_ROUNDS, ALL_ROUNDS, LATE_ROUNDS), None),
-        ((None, ALL_ROUNDS, LATE_ROUNDS), None),
+        ((None, ALL_ROUNDS, ALL_ROUNDS), None),
+        ((None, ALL_ROUNDS, None), None),
+        ((None, ALL_ROUNDS, LATE_ROUNDS), "rounds 0 to 63 on a minority .* --allow-missing-rounds"),  # LOSS-1130
         ((None, LATE_ROUNDS, LATE_ROUNDS), "may drop the last copy"),
         ((LATE_ROUNDS, LATE_ROUNDS, LATE_ROUNDS), None),
     ],
@@ -174,6 +176,15 @@ def test_move_that_endangers_an_earlier_round_is_refused(config, held, cause):
     with pytest.raises(RefusedError, match=cause) if cause else contextlib.nullcontext():
         check_round_copies(membership, changed, count_copies(*held))
         check_absent_copies(membership, changed, count_copies(*held))
+
+
+def test_move_of_a_stopped_replica_is_refused_while_another_is_behind(config):
+    """LOSS-1130"""
+    membership = start_run(config)
+    held = {"replica-0": ALL_ROUNDS, "replica-2": HeldRounds(7, set())}
+    copies = RoundCopies(held, ReplicaSets.from_names(REPLICAS), settled_round=24)
+    with pytest.raises(RefusedError, match="would leave rounds 8 to 24 on a minority"):
+        check_absent_copies(membership, apply_files(membership, config, move_sites(config, "b")), copies)
 
 
 @pytest.mark.parametrize("is_catching_up", [False, True])

@@ -58,7 +58,7 @@ def init(
     settings: Settings = None,
     resume: Resume = False,
     allow_missing_rounds: Annotated[
-        bool, typer.Option("--allow-missing-rounds", help="Move an absent replica that may have a round's last copy.")
+        bool, typer.Option("--allow-missing-rounds", help="Move an absent replica whose copies may be needed.")
     ] = False,
     as_json: AsJson = False,
 ) -> None:

@@ -200,14 +200,23 @@ def check_round_copies(committed: Membership, changed: Membership, copies: Round
 
 
 def check_absent_copies(committed: Membership, changed: Membership, copies: RoundCopies) -> None:
-    """Raises RefusedError if the change moves a replica that does not answer, and may have the last copy of a round."""
+    """Raises RefusedError if the change moves a replica that does not answer, and whose copies may still be needed."""
     names = _list_lost_servers(committed, changed).intersection(committed.replicas) - copies.held.keys()
+    remedy = (
+        "start it at its present address until the others have copied them. If its directory moves with it, or is "
+        "permanently lost, repeat `pullpush init` with --allow-missing-rounds"
+    )
     if names and (rounds := copies.find_unavailable_rounds()):
         raise RefusedError(
             "majority",
             f"no answering replica has {describe_rounds(rounds)}, so moving {', '.join(sorted(names))} may drop the "
-            "last copy; start it at its present address until the others have copied them. If its directory moves "
-            "with it, or is permanently lost, repeat `pullpush init` with --allow-missing-rounds",
+            f"last copy; {remedy}",
+        )
+    if names and (rounds := copies.find_minority_rounds()):
+        raise RefusedError(
+            "majority",
+            f"another replica is behind or still copying, so moving {', '.join(sorted(names))} would leave "
+            f"{describe_rounds(rounds)} on a minority of the replicas; {remedy}",
         )
 
 

@@ -71,7 +71,7 @@ class Submission(NamedTuple):
 def submit_cluster_file(config: Config, *, allow_missing_rounds: bool = False) -> Submission:
     """Records the operator's file as a version, and submits it. Raises ConfigError, and changes nothing, if refused.
 
-    With `allow_missing_rounds`, it may move a replica that does not answer and may have the last copy of a round.
+    With `allow_missing_rounds`, it may move a replica that does not answer and whose copies may still be needed.
     """
     create_directory(config.credentials_directory, 0o700)
     if not (config.credentials_directory / OPERATOR.file_name).exists():
