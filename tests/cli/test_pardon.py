@@ -47,10 +47,11 @@ def test_conviction_is_visible_and_passes_to_the_next_run_unless_it_is_pardoned(
 
 
 def test_convictions_that_paused_the_run_pass_to_the_templates_after_its_servers_are_lost(tmp_path):
-    """SECURITY-1001. The second conviction is in no record."""
+    """SECURITY-1001. The second conviction is in no record. SECURITY-1132: the summary predates both."""
     directory = tmp_path / "night"
     with start_mock_fleet(directory) as fleet:
         fleet.run_rounds(3)
+        write_run_outputs(fleet.client, directory, {})
         fleet.convict(0)
         fleet.run_rounds()
         fleet.convict(1)

@@ -13,7 +13,7 @@ from pullpush.client import Client
 from pullpush.config import Config, get_worker_name, is_first_release_file
 from pullpush.errors import ConfigError, PullPushError
 from pullpush.files import write_durably
-from pullpush.inspection.summary import SUMMARY_FILE_NAME
+from pullpush.inspection.summary import SUMMARY_FILE_NAME, is_summary_final
 from pullpush.protocol.roster import Revocation, Roster, find_convicted_hosts, merge_convictions, select_hosts
 from pullpush.revocation_files import (
     EARLIER_VERSION_PATTERNS,
@@ -73,7 +73,9 @@ def _collect_convicted_hosts(config: Config, revocations: Collection[Revocation]
     if is_run_readable:
         return hosts
     if summary := _read_summary(config):  # Earlier releases recorded the convictions only there.
-        return hosts | set(summary.convicted_hosts).difference(entry.host for entry in convictions)
+        hosts |= set(summary.convicted_hosts).difference(entry.host for entry in convictions)
+        if is_summary_final(config.path.parent):  # Otherwise the run may have continued since.
+            return hosts
     may_have_run = config.algorithm.rule == "audited" and config.credentials_directory.is_dir()
     if may_have_run and not has_all_convictions(config) and config.run.revoked_workers is None:
         raise ConfigError(
