@@ -20,7 +20,7 @@ Step 2 needs exactly the peers that the first two proofs need, so the run waits 
 ## Which of the two machines counts
 
 Any machine with the bundle can claim the name, and safety does not depend on which does. But an old host that boots again reaches its peers while nobody reaches it, and would take the name from the working one.
-So a claimant first asks its peers which process answers *them* at its address, and waits while one reaches another. If the peers disagree, neither machine claims, and the holder stays. No answer is no objection.
+So a claimant first asks its peers which process answers *them* at its address, and waits while one reaches another. If the peers disagree, neither machine claims, and the holder stays. To supersede a claim, it must also be reached by a peer on another host, since the holder [may only be paused](bugs/hang-1133-unreachable-machine-takes-name.md).
 A superseded replica repeats its proof and this question, so the name follows the lookups without the operator. Etcd members and coordinators ask the replicas the same question before they join or lead.
 
 ## etcd
@@ -53,6 +53,7 @@ All are judged by argument.
 ## Limits
 
 - A run with one replica has no peer that could confirm a claim.
+- A machine with most replicas may never learn of its replacement, so [a reader asks a second host](bugs/wrong-1131-replaced-majority-host.md).
 - An old machine that restarts, and that its peers reach again, is a replica with an old disk. It catches up before it counts. If another replica has lost its disk then, and the new machine is silent, that is the loss of two disks, as in [LOSS-5](bugs/loss-5-added-replicas-forgotten.md).
 - A virtual machine that is cloned with its memory has the same claim twice.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import shutil
 import signal
 from types import SimpleNamespace
@@ -10,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.clusters import start_array_cluster
-from pullpush import Client
+from pullpush import Client, save_model
 from pullpush.concurrency import LoopThread, race
 from pullpush.config import Config, RunSettings
 from pullpush.errors import RefusedError, UnavailableError
@@ -18,6 +19,7 @@ from pullpush.launcher.deploy.bundles import list_server_credentials
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.start_condition import check_replicas_reach, read_replica_view
 from pullpush.launcher.etcd.succession import read_member_views
+from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.launcher.topology import create_server_process
 from pullpush.protocol import routes
 from pullpush.protocol.messages import Acknowledgement, ReplicaStatus
@@ -25,6 +27,7 @@ from pullpush.protocol.name_claims import NameClaim, create_claim, merge_claims
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.server_list import ServerList
 from pullpush.server.coordinator.replica_group import ReplicaGroup
+from pullpush.server.instance_lookup import check_reached_instance
 from pullpush.server.replica.readiness_proofs import can_confirm_claim
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR, Identity
@@ -38,6 +41,7 @@ from tests.cli.test_etcd_member import (
     read_log,
     wait_for_message,
 )
+from tests.cli.test_stale_servers import SPARE_HOST, save_variant
 
 # ruff: noqa: F811
 
@@ -170,6 +174,48 @@ def test_machine_that_the_peers_reach_holds_the_name(forwarded_cluster):
         wait_for_status(cluster, "replica-0", lambda status: status.is_ready)
     cluster.processes["replica-1"].kill()
     assert commit_round(cluster) == 3
+
+
+@pytest.mark.parametrize(
+    ("reached_ids", "is_allowed"),
+    [
+        ({"local": "own", "remote": None}, False),
+        ({"remote": None, "other": "own"}, True),
+        ({"remote": "holder", "other": "own"}, False),
+        ({"local": None}, True),
+    ],
+)
+def test_takeover_needs_a_replica_on_another_host_that_reaches_the_caller(reached_ids, is_allowed):
+    """HANG-1133"""
+
+    async def call_replica(name, *arguments):
+        return reached_ids[name]
+
+    spec = SimpleNamespace(name="replica-0", role="replica", host="local", port=1)
+    replicas = {name: SimpleNamespace(host=name) for name in reached_ids}
+    transport = SimpleNamespace(call=call_replica, get_replicas=lambda: replicas)
+    with contextlib.nullcontext() if is_allowed else pytest.raises(UnavailableError):
+        asyncio.run(check_reached_instance(transport, spec, "own", reached_ids, is_takeover=True))
+
+
+def test_machine_that_nobody_reaches_leaves_the_name_to_a_paused_holder(tmp_path):
+    """HANG-1133"""
+    with LocalCluster.create(tmp_path, RunSettings(rounds=100), worker_count=1, use_etcd=True) as cluster:
+        servers = [
+            replace(spec, host=SPARE_HOST) if spec.name == "replica-1" else spec
+            for spec in cluster.config.document.servers
+        ]
+        cluster.config = save_variant(cluster, "cluster.toml", servers=tuple(servers))
+        save_model(cluster.config.initial_model_path, TENSORS)
+        cluster.start()
+        assert commit_round(cluster) == 1
+        send_signal(cluster, signal.SIGSTOP, "replica-0")
+        start_machine(cluster, "replica-0", "127.0.0.9")
+        wait_until(lambda: re.search("caught up|reaches this replica-0", read_log(cluster, "127.0.0.9")))
+        assert "caught up" not in read_log(cluster, "127.0.0.9")
+        cluster.processes["replica-2"].kill()
+        send_signal(cluster, signal.SIGCONT, "replica-0")
+        assert commit_round(cluster) == 2
 
 
 def test_second_machine_learns_that_the_replicas_reach_another(cluster):

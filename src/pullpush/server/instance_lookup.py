@@ -7,7 +7,7 @@ selects which of two machines takes part. That they never both count does not de
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Iterable
+from collections.abc import Collection
 from http import HTTPStatus
 
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
@@ -57,19 +57,38 @@ async def read_instance_id(transport: Transport, name: str) -> str | None:
 
 
 async def check_reached_instance(
-    transport: Transport, spec: ServerSpec, instance_id: str, replica_names: Iterable[str]
+    transport: Transport,
+    spec: ServerSpec,
+    instance_id: str,
+    replica_names: Collection[str],
+    *,
+    is_takeover: bool = False,
 ) -> None:
-    """Raises UnavailableError if one of `replica_names` reaches another process than the caller at its address."""
+    """Raises UnavailableError if one of `replica_names` reaches another process than the caller at its address.
 
-    async def ask_replica(name: str) -> str | None:
+    With `is_takeover`, the caller is about to exclude the name's holder, which may only be paused. Then one of
+    `replica_names` on another host, if there is any, must also reach the caller.
+    """
+    reached_ids: dict[str, str | None] = {}
+
+    async def ask_replica(name: str) -> None:
         with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
             async with asyncio.timeout(2 * _LOOKUP_TIMEOUT_SECONDS):
-                if await transport.call(name, routes.LOOK_UP_INSTANCE, None) not in (None, instance_id):
-                    return name
-        return None
+                reached_ids[name] = await transport.call(name, routes.LOOK_UP_INSTANCE, None)
 
-    if names := sorted(filter(None, await gather_all(map(ask_replica, replica_names)))):
+    await gather_all(map(ask_replica, replica_names))
+    if names := sorted(name for name, reached_id in reached_ids.items() if reached_id not in (None, instance_id)):
         raise UnavailableError(
             f"another {spec.name} answers {', '.join(names)} at {spec.host}:{spec.port}; two machines have that name, "
             "so stop the one that was replaced"
+        )
+    replicas = transport.get_replicas()
+    # A firewall may open an etcd member's peer port only to the hosts of the other members.
+    peers = transport.config.get_servers("etcd") if spec.role == "etcd" else replicas.values()
+    remote_hosts = {peer.host for peer in peers} - {spec.host}
+    remote_names = sorted(name for name in replicas if name in replica_names and replicas[name].host in remote_hosts)
+    if is_takeover and remote_names and instance_id not in map(reached_ids.get, remote_names):
+        raise UnavailableError(
+            f"waiting until {' or '.join(remote_names)} reaches this {spec.name} at {spec.host}:{spec.port}; stop this "
+            "machine if it was replaced, or else check the name lookup and the firewall"
         )

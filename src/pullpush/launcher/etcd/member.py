@@ -220,7 +220,7 @@ class EtcdMember:
                     if peer := self._find_quorum_peer():
                         view = read_replica_view(self.config, self.spec)
                         self._check_address()
-                        self._check_instance(state, view)
+                        self._check_instance(state, view, is_takeover=True)
                         return self._prepare_learner(peer)
                     self._propose_start(state)
                 except PullPushError as error:
@@ -234,13 +234,13 @@ class EtcdMember:
         """Raises UnavailableError if this member was moved or removed, as of the replicas' last answers."""
         check_address(load_known_config(self.config.path, "etcd"), self.spec)
 
-    def _check_instance(self, state: WaitingState, view: ReplicaView) -> None:
+    def _check_instance(self, state: WaitingState, view: ReplicaView, *, is_takeover: bool = False) -> None:
         """Raises UnavailableError if this member's address leads to another machine, from here or from a replica."""
         if read_waiting_states(self._gateway, [self.spec]).get(self.spec.name, state) != state:
             raise UnavailableError(
                 f"another {self.spec.name} answers at {get_peer_url(self.spec)}; stop this replaced host"
             )
-        check_replicas_reach(self.config, self.spec, msgspec.json.encode(state).decode(), view)
+        check_replicas_reach(self.config, self.spec, msgspec.json.encode(state).decode(), view, is_takeover=is_takeover)
 
     def _find_quorum_peer(self) -> ServerSpec | None:
         return find_quorum_peer(self.config, self.spec, self._gateway)

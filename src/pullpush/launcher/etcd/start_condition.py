@@ -68,11 +68,15 @@ def read_replica_view(config: Config, member: ServerSpec, *, is_outage: bool = T
     return _call_replicas(config, member, read_view)
 
 
-def check_replicas_reach(config: Config, member: ServerSpec, instance_id: str, view: ReplicaView) -> None:
-    """Raises UnavailableError if a replica of `view` reaches another process than `instance_id` at `member`."""
-    _call_replicas(
-        config, member, lambda transport: check_reached_instance(transport, member, instance_id, view.current_statuses)
-    )
+def check_replicas_reach(
+    config: Config, member: ServerSpec, instance_id: str, view: ReplicaView, *, is_takeover: bool = False
+) -> None:
+    """Like `check_reached_instance`, for `member` and the replicas of `view`."""
+
+    async def check_instance(transport: Transport) -> None:
+        await check_reached_instance(transport, member, instance_id, view.current_statuses, is_takeover=is_takeover)
+
+    _call_replicas(config, member, check_instance)
 
 
 def _call_replicas(config: Config, member: ServerSpec, call: Callable[[Transport], Awaitable[_Result]]) -> _Result:

@@ -25,7 +25,7 @@ class NameClaimant:
         """Returns a claim that every replica of `view` knew when it answered, or None if that needs another view.
 
         So `view` has each write that those replicas acknowledged beside an earlier holder of the name. Raises
-        UnavailableError if too few replicas answer, unless `is_resumed`, or if one of them reaches another machine.
+        UnavailableError if too few replicas answer, unless `is_resumed`, or if they do not reach this machine.
         """
         try:
             claim = await self._announce_claim(view, is_resumed)
@@ -42,7 +42,10 @@ class NameClaimant:
         peers = {name: status for name, status in view.current_statuses.items() if name != service.name}
         claim = self._pending_claim
         if claim is None or is_superseded(claim, known_servers.server_list.claims):
-            await check_reached_instance(service.transport, service.spec, self._instance_id, peers)
+            is_takeover = not is_resumed and any(other.name == service.name for other in view.server_list.claims)
+            await check_reached_instance(
+                service.transport, service.spec, self._instance_id, peers, is_takeover=is_takeover
+            )
             known = known_servers.server_list
             claim = create_claim(service.name, known.resolve_entry(service.spec).revision, known.claims)
             self._pending_claim = claim
