@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import resource
 import shutil
 import signal
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 from unittest import mock
@@ -25,7 +27,8 @@ from pullpush.launcher.local.ports import PortReservations
 from pullpush.protocol import routes
 from pullpush.protocol.membership import AcceptedMembership, Ballot
 from pullpush.protocol.messages import CommitRequest, MembershipChange
-from pullpush.server.replica.membership_register import MembershipRegister
+from pullpush.server.replica.membership_register import MembershipRegister, read_register_state
+from pullpush.transport.credentials import OPERATOR
 from pullpush.transport.known_servers import KnownServers
 from tests.cli.commands import run_pullpush, wait_until
 from tests.cli.test_etcd_identity import call_server, kill_roles
@@ -38,6 +41,7 @@ from tests.cli.test_former_hosts import (
     rename_hosts,
 )
 from tests.cli.test_missing_data_directory import start_server
+from tests.cli.test_same_name_machines import call_server as call_server_as
 from tests.cli.test_stale_servers import save_variant, start_variant, wait_for_leader
 from tests.cli.test_unlisted_rounds import start_bundle
 
@@ -101,6 +105,39 @@ def test_revocation_and_edit_by_hand_leave_the_connected_workers_their_quorum(cl
         wait_until(lambda: client.get_status().membership_problem or client.get_status().quorum == 4)
         assert "would pause the run" in (client.get_status().membership_problem or "")
         assert client.revoke(3) == {"worker-3": [3]}
+
+
+def test_revocation_counts_a_drain_that_is_being_written(cluster, client):
+    """HANG-1135"""
+    peers = [cluster.processes[name] for name in ("replica-1", "replica-2")]
+    directory = cluster.config.get_data_directory("replica-0")
+    with Client(cluster.config.path, timeout_seconds=180) as other, ThreadPoolExecutor() as pool:
+        for process in peers:
+            resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        try:
+            drain = pool.submit(other.drain, 0)
+            wait_until(lambda: read_register_state(directory).accepted.membership.roster.drained_indices)
+            with pytest.raises(RefusedError, match="2 workers would remain"):
+                call_server_as(cluster.config, OPERATOR, "coordinator-0", routes.REVOKE, {"worker-1"})
+        finally:
+            for process in peers:
+                resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        drain.result()
+    assert client.get_revocations() == set()
+
+
+def test_removal_of_most_etcd_members_without_a_leader_is_applied(tmp_path):
+    """HANG-1134"""
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9), use_etcd=True) as cluster:
+        record_cluster_file(cluster.config)
+        commit_round(cluster)
+        cluster.stop()
+        removed_names = "etcd-1", "etcd-2"
+        servers = tuple(spec for spec in cluster.config.document.servers if spec.name not in removed_names)
+        submit_cluster_file(save_variant(cluster, "cluster.toml", servers=servers))
+        start_all_except(cluster, *removed_names)
+        with Client(cluster.config.path, timeout_seconds=180) as client:
+            assert [spec.name for spec in client.get_membership().servers if spec.role == "etcd"] == ["etcd-0"]
 
 
 def test_repeated_init_accepts_a_move_that_is_in_force(cluster, client):

@@ -121,8 +121,12 @@ class MembershipRequests:
         self, term: Term, keeper: RosterKeeper | None, versions: Sequence[FileVersion]
     ) -> Membership:
         """Commits an edit that a coordinator submits: of a loopback run, or one for which `init` found no leader."""
+        # The etcd members of this host's own version are in force already, and no refusal can restore the former ones.
+        is_deployed = any(version.id == versions[-1].id for version in self._known_servers.versions if versions)
         try:
-            return await self._commit_change(term, keeper, lambda old: plan_file_change(old, versions, term.config))
+            return await self._commit_change(
+                term, keeper, lambda old: plan_file_change(old, versions, term.config), is_deployed=is_deployed
+            )
         except RefusedError as error:
             self._report_problem(f"the edited cluster file was not applied: {error.detail}")
             raise
@@ -159,9 +163,17 @@ class MembershipRequests:
         return await self._commit_change(leader.term, leader.roster_keeper, plan_change)
 
     async def _commit_change(
-        self, term: Term, keeper: RosterKeeper | None, plan_change: Callable[[Membership], Membership]
+        self,
+        term: Term,
+        keeper: RosterKeeper | None,
+        plan_change: Callable[[Membership], Membership],
+        *,
+        is_deployed: bool = False,
     ) -> Membership:
-        """Validates and commits `plan_change`. `keeper` is None before `term` has opened its first round."""
+        """Validates and commits `plan_change`. `keeper` is None before `term` has opened its first round.
+
+        `is_deployed` means that `init` has accepted the change without a leader, and that this host has its bundle.
+        """
         view, copies = await read_round_copies(term.source.read_view)
 
         def plan_valid_change(membership: Membership) -> Membership:
@@ -169,7 +181,7 @@ class MembershipRequests:
             changed = plan_change(membership)
             state = ClusterState(
                 voters=term.voters,
-                has_leader=True,
+                has_leader=not is_deployed,
                 ready_names=view.ready,
                 copies=copies,
                 live_indices=keeper.list_live_indices() if keeper else self._subscribed,

@@ -56,7 +56,8 @@ class RosterKeeper:
     def list_live_indices(self) -> set[int]:
         """Returns the live workers, of which a membership change must leave a quorum."""
         is_new = time.monotonic() < self._started_at + _RECONNECT_SECONDS
-        return {*self._collector.fleet.connected, *(self._term.run.head.contributors if is_new else ())}
+        indices = {*self._collector.fleet.connected, *(self._term.run.head.contributors if is_new else ())}
+        return indices - self._roster.find_revoked_indices(self._requested_hosts)
 
     def list_waiting_hosts(self) -> set[str]:
         """Returns the hosts whose launchers report, and could take over an index."""
@@ -112,7 +113,8 @@ class RosterKeeper:
         """Returns once the log and a write quorum hold the revocations. A sealed attempt is unchanged."""
         term = self._term
         roster_changes.resolve_hosts(self._roster, hosts)
-        membership = roster_changes.add_revocations(term.membership, term.run.revocations | self._requested_hosts)
+        revocations = term.run.revocations | self._requested_hosts
+        membership = roster_changes.add_revocations(term.proposed_membership, revocations)
         state = ClusterState(
             voters=term.voters, live_indices=self.list_live_indices(), waiting_hosts=self.list_waiting_hosts()
         )

@@ -34,6 +34,8 @@ class Term:
     run: RunState
     membership: Membership = field(init=False)
     """The committed membership, which applies to the open round. `run.membership` is the head's."""
+    proposed_membership: Membership = field(init=False)
+    """The membership that is being written, or else `membership`."""
     shard_checksum: int = field(init=False)
     """The checksum of `membership.shard_sizes`. Workers reload the sizes when it changes."""
     voters: tuple[str, ...] = field(init=False)
@@ -115,6 +117,7 @@ class Term:
     async def _store_membership(
         self, membership: Membership, replicas: ReplicaGroup, replica_sets: ReplicaSets
     ) -> None:
+        self.proposed_membership = membership
         accepted = AcceptedMembership(self.run.generation, self.replicas.ballot, membership)
         await replicas.store_on_majority(replica_sets, routes.SET_MEMBERSHIP, accepted)
         self.membership = self.service.membership_config.membership = membership
