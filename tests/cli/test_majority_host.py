@@ -41,7 +41,8 @@ def start_blocked_round(cluster):
         return status and status.state == "paused" and "waiting for replica-1 to store round 2" in status.reason
 
     wait_until(lambda: is_paused() or not thread.is_alive())
-    assert read_head(cluster).round == 1
+    with Client(cluster.config.path) as client:
+        assert client.find_last_committed()[0].round == 1
     return thread
 
 
@@ -99,3 +100,18 @@ def test_resume_gives_up_nothing_while_no_round_could_reach_a_second_host(cluste
         assert not any(status and status.resumption.generation for status in client.get_replica_statuses().values())
     cluster.processes["replica-1"].start()
     check_run_continues(cluster, head)
+
+
+def test_host_with_most_replicas_does_not_name_the_head_alone(cluster):
+    """WRONG-1131. Its processes see the same if it is cut off, and its replacement commits with the other host."""
+    head = read_head(cluster)
+    cluster.processes["replica-1"].kill()
+    with Client(cluster.config.path, timeout_seconds=60) as client:
+        assert client.find_last_committed() == (head, False)
+        assert client.get_records(1, 1) == [head]
+        assert client.get_status().head is None
+    with Client(cluster.config.path, timeout_seconds=1) as client, pytest.raises(UnavailableError):
+        client.get_head()
+    remove_disk(cluster, "replica-1")
+    cluster.processes["replica-1"].start()
+    assert read_head(cluster) == head

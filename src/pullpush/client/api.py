@@ -103,7 +103,8 @@ class Client:
     def find_last_committed(self) -> tuple[Record, bool]:
         """Returns the last record that is certainly committed, and whether it is known to be the head.
 
-        The flag is False if the record comes from the directories of a stopped, unfinished run.
+        The flag is False if the run is unfinished, and the record comes from its stopped servers' directories, or from
+        only one of its replicas' hosts.
         """
         record, head_error = self._reader.find_last_committed()
         return record, head_error is None

@@ -20,7 +20,7 @@ from pullpush.storage.failure_file import remove_outdated_failure_file
 from pullpush.storage.head import (
     MinorityHeadError,
     UnknownHeadError,
-    read_live_head,
+    read_checked_head,
     read_newest_majority_record,
     read_stored_head,
 )
@@ -184,7 +184,7 @@ class RunReader:
         return self.run_read(lambda source: self.read_records(source, max(first, 0), record.round))
 
     async def read_head(self) -> Record:
-        """Returns the head. Raises UnknownHeadError if only the directories of an unfinished run can be read."""
+        """Returns the head. Raises UnknownHeadError if only the directories or one host of an unfinished run answer."""
         record, head_error = await self.read_last_committed(None)
         if head_error:
             raise head_error
@@ -195,9 +195,9 @@ class RunReader:
 
         Makes the record's source the current one. `awaited_round` is as in `read_live_head`.
         """
-        record = await read_live_head(self.replicas, awaited_round) if self.config else None
+        config = self.config
+        record, head_error = await read_checked_head(self.replicas, awaited_round, config) if config else (None, None)
         source: Source
-        head_error = None
         if record:
             source = self.replicas
             if not self._head or record.round >= self._head.round:

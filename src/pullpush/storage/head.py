@@ -6,20 +6,34 @@ After a rollback of the commit log, a minority's head can be an orphan: another 
 import contextlib
 from collections.abc import Sequence
 
+from pullpush.config import Config
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.write_quorum import WriteQuorum
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.store import Store
 
 
 class UnknownHeadError(UnavailableError):
-    """No replica answers, and the run may have committed rounds that this machine's directories lack."""
+    """The run may have committed rounds that this machine's directories, or the answering replicas, lack."""
 
 
 class MinorityHeadError(UnknownHeadError):
     """The newest stored round is on a minority: either it never committed, or the other disks were rolled back."""
+
+
+def list_required_witnesses(view: ReplicaView, config: Config) -> list[str]:
+    """Returns the replicas of which one must answer before the majority of `view` proves the head, or [].
+
+    A machine with most replicas may have been replaced under its name, which only another host can report.
+    """
+    head = view.newest_head
+    if not (head and head.membership) or head.commit.is_final:
+        return []
+    quorum = WriteQuorum.from_servers(view.replica_sets, config, view.server_list, head.membership)
+    return quorum.list_required_peers(view.current_statuses)
 
 
 async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> Record | None:
@@ -27,16 +41,27 @@ async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> 
 
     Returns None if no replica answers. A replica that is behind `awaited_round` first gets a second to reach it.
     """
+    return (await read_checked_head(replicas, awaited_round))[0]
+
+
+async def read_checked_head(
+    replicas: ReplicaSource, awaited_round: int | None, config: Config | None = None
+) -> tuple[Record | None, UnknownHeadError | None]:
+    """Like `read_live_head`. With `config`, also returns the reason if the run may have later rounds."""
     min_round = -1
 
     def has_majority_at_min_round(view: ReplicaView) -> bool:
         return view.has_majority(lambda status: status.head_round >= min_round)
 
-    view = await replicas.read_view(awaited_round, has_majority_at_min_round)
+    def is_conclusive(view: ReplicaView) -> bool:
+        return view.has_majority() and not (config and list_required_witnesses(view, config))
+
+    view = await replicas.read_view(awaited_round, is_conclusive)
     if not view.statuses:
-        return None
+        return None, None
     if not view.has_majority():
         raise UnavailableError(f"no majority of the replicas is up to date: {view.describe_unready()}")
+    required_names = list_required_witnesses(view, config) if config else []
     min_round = max(status.head_round for status in view.ready.values())
     if not has_majority_at_min_round(view):
         view = await replicas.read_view(min_round, has_majority_at_min_round)
@@ -51,7 +76,12 @@ async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> 
     if head.generation:  # Any other replica may hold rounds that an earlier `pullpush resume` discarded.
         for name in set(replicas.list_replicas()) - view.ready.keys():
             replicas.record_failure(name)
-    return head
+    problem = (
+        f"only the replicas of one host answer, and if that host was replaced, the run has rounds after {head.round}; "
+        f"start {' or '.join(required_names)} or an empty replacement, or name a round, as with `export --round "
+        f"{head.round}`"
+    )
+    return head, UnknownHeadError(problem) if required_names else None
 
 
 def read_stored_head(stores: Sequence[Store], *, is_archive: bool) -> tuple[Record, DirectorySource]:

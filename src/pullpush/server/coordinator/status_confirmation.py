@@ -10,6 +10,7 @@ from pullpush.errors import UnavailableError
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.coordinator.leader import Leader
+from pullpush.storage.head import list_required_witnesses
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 
 _TIMEOUT_SECONDS = 0.6 * STATUS_TIMEOUT_SECONDS
@@ -27,7 +28,7 @@ async def read_confirmed_status(leader: Leader) -> RunStatus:
         """Only the replicas can confirm the term, since a replaced etcd cluster can keep its quorum."""
         nonlocal view
         view = partial_view
-        return view.has_majority(term.knows_head)
+        return view.has_majority(term.knows_head) and not list_required_witnesses(view, term.config)
 
     async def read_leadership() -> bool | None:
         with contextlib.suppress(UnavailableError):
@@ -42,7 +43,8 @@ async def read_confirmed_status(leader: Leader) -> RunStatus:
                 await asyncio.shield(leadership)
     is_leading = leadership.result() if leadership.done() else None
     if view.has_majority(term.knows_head):
-        if await leader.wait_for_exposed_head(view, deadline - asyncio.get_running_loop().time()):
+        remaining_seconds = deadline - asyncio.get_running_loop().time()
+        if is_conclusive(view) and await leader.wait_for_exposed_head(view, remaining_seconds):
             return leader.get_status()
     elif is_leading is False or view.has_majority():
         raise UnavailableError(f"epoch {term.epoch} has ended")
