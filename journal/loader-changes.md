@@ -11,7 +11,8 @@ assign `collate_fn`, or change a sampler's weights. The worker assumed that they
 |---|---|---|
 | Map-style, or a sequence | Always, also with persistent workers | It reaches its position without loading a batch. A replay has new processes, so persistent ones must not keep an old dataset. |
 | A function | Always | Nothing shows what it reads, and it takes its position as an argument. |
-| A stream | If an attribute of its datasets, transforms or collation was assigned between the epochs | It must load up to a pass to return to its position. |
+| A stream | If an attribute of its datasets, transforms or collation was assigned between the epochs, outside `set_epoch` | It must load up to a pass to return to its position. |
+| A stream with `allow_repeats` | Never; its next pass gets new processes | It cannot return to its position ([WRONG-1151](bugs/wrong-1151-stream-restarts-in-each-epoch.md)). |
 
 I first meant to reopen streams always too. A stream that is longer than a run of 90 epochs would then be loaded 45 times (computed), and with `allow_repeats` it would never get past its first epoch's data. A function that skips by loading has that cost now, and so needs few epochs.
 No exact test exists for whether a script has changed a stream. The comparison misses a global variable, a class attribute, a container that is changed in place, and a change made within an epoch.

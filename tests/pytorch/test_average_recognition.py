@@ -122,6 +122,33 @@ def test_teacher_loses_the_script_weights_at_its_first_update():
     assert torch.equal(flatten(teacher), flatten(model))
 
 
+@pytest.mark.parametrize("has_same_start", [False, True])
+@pytest.mark.parametrize("form", ["sum", "running mean", "exponential"])
+def test_update_between_epochs_stays_unless_it_began_from_replaced_weights(form, has_same_start):
+    """WRONG-1152"""
+    model = create_model()
+    optimizer, average = torch.optim.SGD(model.parameters(), 0.02), copy.deepcopy(model).requires_grad_(False)
+    if form != "exponential":
+        torch._foreach_zero_(list(average.parameters()))
+    history = [flatten(model)]
+    averages = MovingAverages(model, ())
+    averages.find_copies()
+    for parameter in model.parameters():
+        parameter.data += 0.0 if has_same_start else 0.1
+    for count in 1, 2, 3:
+        run_round(averages, model, lambda: take_step(model, optimizer))
+        averages.begin_pause()
+        history.append(flatten(model))
+        for tensor, source in zip(average.parameters(), model.parameters(), strict=True):
+            if form == "sum":
+                tensor += source.detach() / 3
+            else:
+                tensor.lerp_(source.detach(), 1 / count if form == "running mean" else 0.5)
+        averages.finish_pause()
+    weights = [0, 1, 1, 1] if form != "exponential" else [1, 1, 2, 4] if has_same_start else [0, 2, 2, 4]
+    torch.testing.assert_close(flatten(average), torch.tensor(weights) / sum(weights) @ torch.stack(history))
+
+
 def test_decay_is_measured_on_a_layer_that_trains():
     """WRONG-460. The other layer gets no gradient, and the layers change their roles in the third round."""
     model = create_model()

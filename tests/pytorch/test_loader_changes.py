@@ -178,7 +178,52 @@ def test_stream_stays_open_until_the_script_changes_it(allow_repeats):
     epochs = read_epochs(
         stream, lambda epoch: setattr(stream, "setting", 1000.0 * (epoch >= 3)), epochs=4, allow_repeats=allow_repeats
     )
-    assert stream.opening_count == 2 and epochs[2][0] == (6, 0) and epochs[3][0] == (0 if allow_repeats else 9, 1000)
+    assert epochs[2][0] == (6, 0) and epochs[3][0] == (9, 0 if allow_repeats else 1000)
+    assert stream.opening_count == (1 if allow_repeats else 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1054: the stream cannot return to its position")
+def test_change_of_a_stream_with_allow_repeats_takes_effect_within_its_pass():
+    stream = SettingsStream()
+    assert read_epochs(stream, partial(setattr, stream, "setting"), allow_repeats=True)[1][0] == (6, 1)
+
+
+def test_change_of_a_stream_with_allow_repeats_reaches_persistent_workers_in_the_next_pass():
+    class ShortStream(IterableDataset):
+        def __iter__(self):
+            return zip(range(8), [self.setting] * 8, strict=True)
+
+    loader = DataLoader(ShortStream(), None, num_workers=1, persistent_workers=True)
+    epochs = read_epochs(loader, partial(setattr, loader.dataset, "setting"), allow_repeats=True)
+    assert epochs[0] + epochs[1] == [[index % 8, index // 8] for index in range(12)]
+
+
+class SeededStream(SettingsStream):
+    def set_epoch(self, epoch):
+        self.epoch, self.generator = epoch, random.Random(epoch)
+
+
+@pytest.mark.parametrize("allow_repeats", [False, True])
+def test_set_epoch_of_the_script_does_not_reopen_a_stream(allow_repeats):
+    """WRONG-1151"""
+    stream = SeededStream()
+    epochs = read_epochs(
+        DataLoader(stream, None),
+        lambda epoch: stream.set_epoch(epoch),
+        on_round_start=lambda current, _: stream.set_epoch(current.number),
+        allow_repeats=allow_repeats,
+    )
+    assert stream.opening_count == 1 and [index for index, _ in epochs[0] + epochs[1]] == list(range(12))
+
+
+def test_set_epoch_hides_no_other_change_of_a_stream():
+    stream = SeededStream()
+
+    def begin_epoch(epoch):
+        stream.setting = epoch
+        stream.set_epoch(epoch)
+
+    assert read_epochs(stream, begin_epoch)[1][0] == (6, 1)
 
 
 @pytest.mark.xfail(strict=True, reason="WRONG-1054: only an assigned attribute restarts a stream")

@@ -63,6 +63,8 @@ class BatchSource(ABC):
     """Whether the source can reach any position without loading a batch."""
     is_stream = False
     """Whether the source must load earlier batches again, or repeat them, in order to continue after `restart`."""
+    can_resume = True
+    """Whether a closed epoch can continue at its offset. Otherwise `restart` takes effect in the next epoch."""
 
     def __init__(self, loader: Any, seeds: Seeds, batches_per_step: int) -> None:
         self.loader = loader
@@ -88,7 +90,7 @@ class BatchSource(ABC):
     def close(self) -> None:  # noqa: B027
         """Stops the processes that the source keeps between epochs."""
 
-    def restart(self, cursor: Cursor) -> None:
+    def restart(self) -> None:
         """Makes the next `read_epoch` use the script's loader as it is then, with new loader workers."""
         self.close()
 
@@ -183,7 +185,7 @@ class _StreamSource(BatchSource):
 
     is_stream = True
 
-    def restart(self, cursor: Cursor) -> None:
+    def restart(self) -> None:
         if isinstance(self.loader, DataLoader):
             self.loader._iterator = None
 
@@ -211,9 +213,7 @@ class _StreamSource(BatchSource):
 class _RepeatingSource(_StreamSource):
     """A stream with `allow_repeats`, for which a restart skips nothing."""
 
-    def restart(self, cursor: Cursor) -> None:
-        super().restart(cursor)
-        cursor.epoch = UNKNOWN_EPOCH
+    can_resume = False
 
     def locate_position(self, position: int) -> tuple[int, int]:
         return position // self._batches_per_step, 0

@@ -19,6 +19,7 @@ from pullpush.worker.round_arrays import Round
 from pullpush.worker.torch.batch_sources import UNKNOWN_EPOCH, BatchSource, Cursor, Loader, select_source
 from pullpush.worker.torch.loader_contents import LoaderSettings
 from pullpush.worker.torch.seeding import Purpose, Seeds
+from pullpush.worker.torch.set_epoch_calls import StreamSettings
 
 
 class DataOrder:
@@ -45,7 +46,7 @@ class DataOrder:
         self._cursor: Cursor | None = None
         self._source: BatchSource | None = None
         self._batches: Generator[Any, None, None] | None = None
-        self._stream_settings: LoaderSettings | None = None
+        self._stream_settings: StreamSettings | None = None
         """The settings of an open stream, from `end_run_epoch` until the next batch."""
 
     @property
@@ -134,14 +135,15 @@ class DataOrder:
         if not self._source.is_stream:
             self._restart_source()
         elif self._stream_settings is None:
-            self._stream_settings = LoaderSettings(self._source.loader)
+            self._stream_settings = StreamSettings(self._source.loader)
 
     def follow_changes(self, hook: Callable[..., None]) -> Callable[..., None]:
         """Wraps `hook` to restart a loader that it changes. In an audited run it always does, as a replay's is new."""
 
         def call_hook(*arguments: Any) -> None:
             assert self._source is not None
-            settings = LoaderSettings(self._source.loader)
+            settings_class = StreamSettings if self._source.is_stream else LoaderSettings
+            settings = self._stream_settings or settings_class(self._source.loader)
             hook(*arguments)
             if self.is_audited or settings.has_changed():
                 self._restart_source()
@@ -191,8 +193,9 @@ class DataOrder:
 
     def _restart_source(self) -> None:
         if self._source and self._cursor:
-            self._close_epoch()
-            self._source.restart(self._cursor)
+            if self._source.can_resume:
+                self._close_epoch()
+            self._source.restart()
 
     def _close_epoch(self) -> None:
         if self._batches:

@@ -40,6 +40,10 @@ class _Trace:
         self._samples: list[Tensor] = []
         self._values = torch.empty(0)
 
+    @property
+    def sample_count(self) -> int:
+        return len(self._samples)
+
     def record(self) -> None:
         tensor = self._get_tensor().detach()
         self._samples.append(tensor.take(self._indices.to(tensor.device)))
@@ -106,13 +110,18 @@ class _Follower:
             if self.is_average and not torch.equal(*first_values):
                 self._copy_sources()
 
-    def finish_pause(self, traces: dict[int, _Trace]) -> None:
-        """Starts an average that the script has first updated in this pause, while the sources hold the commit."""
+    def finish_pause(self, traces: dict[int, _Trace], start_traces: dict[int, _Trace]) -> None:
+        """Recognizes an average that the script has updated in this pause, while the sources hold the commit.
+
+        Such an update follows the commit already, so it stays unless it began from weights that the run never had.
+        """
         for pair in self.sampled_pairs:
-            if not self.is_average:
-                self._measure_updates(pair, traces)
-        if self.is_average:
-            self.follow_commit()
+            self._measure_updates(pair, traces)
+            if self.is_average:
+                if _had_replaced_weights(pair, traces[id(pair.first_tensor)], start_traces.get(id(pair.source))):
+                    self._copy_sources()
+                self._has_started = True
+                return
 
     def measure_decay(self, traces: dict[int, _Trace]) -> None:
         """Measures the fraction of the copy that the script's updates in this round have kept."""
@@ -189,6 +198,8 @@ class MovingAverages:
         """For the first tensor of each copy of the first search: its key for each source's id."""
         self._traces: dict[int, _Trace] = {}
         self._pause_traces: dict[int, _Trace] = {}
+        self._start_traces: dict[int, _Trace] = {}
+        """For each source of the first search: samples of the script's weights, and of the process's first commit."""
         self._batch_count = 0
         self._call_count = 0
         self._next_search_at = 0.0
@@ -230,10 +241,15 @@ class MovingAverages:
         followed = [tensor for pair in known_pairs for tensor in (pair.first_tensor, pair.get_copy())]
         names = {id(tensor): name for name, tensor in get_tensors(self._model).items()}
         self._followers += [self._create_follower(copy, names) for copy in find_copies(self._model, followed)]
+        if self._call_count == 1:
+            sources = {id(pair.source): pair.source for follower in self._followers for pair in follower.pairs}
+            self._start_traces = {key: _Trace(source.detach) for key, source in sources.items() if source.requires_grad}
+            self._record_start(0)
         self._next_search_at = started_at + (time.monotonic() - started_at) / _SEARCH_TIME_FRACTION
 
     def begin_pause(self) -> None:
         """Call when the model has got the committed model, toward which the script may update a copy between epochs."""
+        self._record_start(1)
         self._pause_traces = {}
         for follower in self._list_undecided():
             follower.add_traces(self._pause_traces)
@@ -246,10 +262,11 @@ class MovingAverages:
         for trace in traces.values():
             trace.record()
         for follower in self._list_undecided() if traces else ():
-            follower.finish_pause(traces)
+            follower.finish_pause(traces, self._start_traces)
 
     def begin_round(self) -> None:
         """Call when the model holds the round's start."""
+        self._record_start(1)
         self._traces, self._batch_count = {}, 0
         for follower in self._followers:
             follower.add_traces(self._traces)
@@ -286,6 +303,11 @@ class MovingAverages:
             if follower.is_average:
                 follower.follow_commit()
 
+    def _record_start(self, sample_index: int) -> None:
+        for trace in self._start_traces.values():
+            if trace.sample_count == sample_index:
+                trace.record()
+
     def _list_undecided(self) -> list[_Follower]:
         return [follower for follower in self._followers if not follower.is_average]
 
@@ -306,6 +328,14 @@ class MovingAverages:
 
 def _has_equal_values(pair: Pair) -> bool:
     return not is_parameter(pair.source) or torch.equal(pair.first_tensor, pair.source.to(pair.first_tensor))
+
+
+def _had_replaced_weights(pair: Pair, copy_trace: _Trace, start_trace: _Trace | None) -> bool:
+    """Returns whether the copy's first sample has the script's initial weights, and the process began with others."""
+    if start_trace is None or not start_trace.count_changes():
+        return False
+    initial_values = start_trace.read_values()[0].to(pair.first_tensor.dtype).double()
+    return bool(initial_values.any()) and torch.equal(copy_trace.read_values()[0], initial_values)
 
 
 def _is_large(pair: Pair) -> bool:
