@@ -20,7 +20,6 @@ from pullpush.server.coordinator.audits.history import AuditHistory
 from pullpush.server.coordinator.audits.weighing import select_weightless
 
 STALL_SECONDS = 3
-REPLAY_SECONDS = 1.5
 
 
 class SimulatedLeader:
@@ -36,6 +35,7 @@ class SimulatedLeader:
         self.get_state_seconds = get_state_seconds
         self.mismatching_workers = set()
         self.stopped_auditors = set()
+        self.replay_seconds = 1.5
         self.now = 0.0
         self.events = []
         self.weightless_rounds = defaultdict(list)
@@ -95,22 +95,28 @@ class SimulatedLeader:
                     self._run_auditor(name)
 
     def _run_auditor(self, name):
-        dispatcher, tasks, awaited_ids = self.dispatcher, self._tasks[name], []
+        dispatcher, tasks, awaited_ids, transfer_seconds = self.dispatcher, self._tasks[name], [], {}
         for audit_id, (task, started_at, state_seconds) in list(tasks.items()):
             seconds = self.now - started_at
             if state_seconds == np.inf:  # The worker keeps trying.
                 state_seconds = seconds + (self.get_state_seconds(name, task.worker) or np.inf)
                 tasks[audit_id] = task, started_at, state_seconds
             is_timeout = state_seconds > STATE_TIMEOUT_SECONDS
-            if seconds >= (STATE_TIMEOUT_SECONDS if is_timeout else state_seconds + REPLAY_SECONDS):
+            if seconds >= (STATE_TIMEOUT_SECONDS if is_timeout else state_seconds + self.replay_seconds):
                 del tasks[audit_id]
                 if audit_id in dispatcher.pool.assigned:
                     report = self._create_report(task, state_seconds, is_timeout)
                     dispatcher.add_report(name, report, self.now, is_paused=False)
             elif STALL_SECONDS <= seconds < state_seconds:
                 awaited_ids.append(audit_id)
+            elif 0 < state_seconds <= seconds:
+                transfer_seconds[audit_id] = state_seconds
         poll = AuditorPoll(
-            incarnation="first", environment={}, running_audit_ids=tuple(tasks), awaited_audit_ids=tuple(awaited_ids)
+            incarnation="first",
+            environment={},
+            running_audit_ids=tuple(tasks),
+            awaited_audit_ids=tuple(awaited_ids),
+            transfer_seconds=transfer_seconds,
         )
         dispatcher.add_poll(name, poll, self.now)
         self.events += dispatcher.apply_results(self.now)

@@ -5,6 +5,8 @@ import random
 import pytest
 
 from harness.audit_leader import SimulatedLeader
+from pullpush.auditor.state_inbox import STATE_TIMEOUT_SECONDS
+from pullpush.server.coordinator.audits.missing_states import Miss, MissingStates, Request
 
 SITES = ["a"] * 10 + ["b"] * 10
 SITE_B = range(10, 20)
@@ -65,3 +67,49 @@ def test_worker_whose_state_is_missing_has_weight_while_no_auditor_could_receive
     leader.stopped_auditors.add("auditor-0")
     leader.run_rounds(20)
     assert leader.dispatcher.pool.deferred and leader.weightless_rounds[0][-1] <= leader.now - 5
+
+
+@pytest.mark.parametrize(("replay_seconds", "sites"), [(40, ["a"] * 10), (70, [*"aaaabbbbccccdddd"])])
+@pytest.mark.parametrize("seed", range(2))
+def test_first_retry_decides_although_replays_outlast_the_timeout(replay_seconds, sites, seed):
+    """WRONG-1140"""
+    leader = SimulatedLeader(sites, seed, auditor_count=1)
+    leader.run_rounds(10)
+    leader.get_state_seconds = lambda _, worker: 0.1 if worker else None
+    while not leader.dispatcher.pool.deferred:
+        leader.run_rounds(1)
+    leader.replay_seconds = replay_seconds
+    while not any(audit.is_retry for audit in leader.dispatcher.pool.assigned.values()):
+        assert leader.now < 1000
+        leader.run_rounds(1)
+    leader.run_rounds(int(STATE_TIMEOUT_SECONDS) + 1)
+    assert leader.list_failures() == [(0, "suspended")]
+
+
+@pytest.mark.parametrize(("has_returned", "expected_verdict"), [(True, "convicted"), (False, "retired")])
+def test_accusation_ends_after_a_timeout_although_no_round_commits(has_returned, expected_verdict):
+    """HANG-1142"""
+    leader = SimulatedLeader(["a"] * 6, 0, auditor_count=1)
+    leader.run_rounds(10)
+    leader.mismatching_workers.add(0)
+    while not leader.dispatcher.list_accused():
+        leader.run_rounds(1)
+    leader.get_state_seconds = lambda _, worker: 0.1 if worker else None
+    while not leader.dispatcher.pool.deferred:
+        assert leader.now < 300
+        leader.run_auditors()
+    if has_returned:
+        leader.get_state_seconds = lambda _, worker: 0.1
+    for _ in range(2 * int(STATE_TIMEOUT_SECONDS)):
+        leader.run_auditors()
+    assert leader.list_failures() == [(0, "repeat"), (0, expected_verdict)]
+    assert not leader.dispatcher.pool.assigned
+
+
+def test_state_that_is_not_yet_replayed_is_a_witness_only_for_a_timeout():
+    states = MissingStates()
+    states.set_fleet(SITES, set(), 1)
+    for worker, is_timeout in enumerate([True, False]):
+        states.misses[worker] = Miss(Request(worker, worker, "auditor", 0), 30, is_timeout)
+    states.add_arrival(Request(2, 2, "auditor", 31), 0.1, is_replayed=False)
+    assert states.can_retry(0, "auditor") and not states.can_retry(1, "auditor")

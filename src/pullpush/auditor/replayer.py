@@ -50,6 +50,8 @@ class Audit:
     awaited: Delivery | None = None
     """The state for which the audit has stalled, until it arrives."""
     state_seconds: float = 0.0
+    transfer_seconds: float | None = None
+    """`state_seconds`, scaled up if the upload is smaller than the self-test's state, since it is not yet verified."""
     seconds: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """The duration of each phase. The waits for the state and for the script's start overlap the earlier phases."""
 
@@ -133,6 +135,8 @@ class Replayer:
                             return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
                     audit.is_stalled, audit.awaited = False, None
                     audit.state_seconds = delivery.received_at - delivery.expected_at
+                    size_ratio = self.profile.state_size / state_path.stat().st_size
+                    audit.transfer_seconds = audit.state_seconds * max(size_ratio, 1)
             chains = _split_at_restarts(rounds)
             job_starts = [chain[0] for chain in chains[1:]] + rounds[-1:] * task.needs_cleared_sketch
             saved_rounds = tuple(replayed.commit.round for replayed in job_starts if not replayed.claim.is_reset)

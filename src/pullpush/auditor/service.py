@@ -116,6 +116,11 @@ class Auditor(Service):
                 environment=profile.environment,
                 running_audit_ids=tuple(self._audits),
                 awaited_audit_ids=tuple(key for key, audit in self._audits.items() if audit.awaited),
+                transfer_seconds={
+                    key: audit.transfer_seconds
+                    for key, audit in self._audits.items()
+                    if audit.transfer_seconds is not None
+                },
                 has_idle_slot=has_idle_slot,
             )
             try:
@@ -132,9 +137,9 @@ class Auditor(Service):
                 await asyncio.sleep(0.02)
 
     def _has_idle_slot(self) -> bool:
-        # If only slow uploads hold the slots, one more audit shows the leader whether the link is the cause.
+        # If a slow upload holds a slot, one more audit shows the leader whether the link is the cause.
         audits = [audit for audit in self._audits.values() if audit.holds_slot]
-        return len(audits) <= self._spec.count + all(audit.awaited for audit in audits)
+        return len(audits) <= self._spec.count + any(audit.awaited for audit in audits)
 
     async def _read_first_record(self) -> Record:
         while True:

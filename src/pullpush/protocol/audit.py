@@ -72,6 +72,8 @@ class AuditorPoll(Struct, frozen=True, kw_only=True):
     """The leader treats any other audit of this auditor as lost."""
     awaited_audit_ids: tuple[int, ...] = ()
     """The running audits whose state has taken longer than a transfer should."""
+    transfer_seconds: dict[int, float] = {}
+    """By running audit whose state has arrived: how long a state of at least the self-test's size has taken."""
     has_idle_slot: bool = True
 
 

@@ -130,6 +130,9 @@ class AuditorPool:
         own_ids = {audit_id for audit_id, audit in self.assigned.items() if audit.auditor.name == name}
         awaited_ids = own_ids.intersection(poll.awaited_audit_ids, poll.running_audit_ids)
         self.missing_states.awaited[name] = [self.assigned[audit_id].request for audit_id in awaited_ids]
+        for audit_id in own_ids.intersection(poll.transfer_seconds):  # A replay can outlast another state's timeout.
+            request = self.assigned[audit_id].request
+            self.missing_states.add_arrival(request, poll.transfer_seconds[audit_id], is_replayed=False)
         if lost_ids := own_ids.difference(poll.running_audit_ids):
             self._failing_names.add(name)
         return [self.assigned.pop(audit_id) for audit_id in lost_ids]
@@ -180,7 +183,7 @@ class AuditorPool:
         auditor, miss = self._auditors.get(name), states.misses.get(worker)
         if auditor and is_replayed and audit.state_request:
             auditor.reached_at = max(auditor.reached_at, audit.assigned_at)
-            states.add_arrival(audit.request, report.state_seconds)
+            states.add_arrival(audit.request, report.state_seconds, is_replayed=True)
             if audit.is_retry and miss and miss.is_timeout and miss.request.auditor != name:
                 self._cut_auditors[worker] = miss.request.auditor
         if outcome != Outcome.MISSING_STATE:
@@ -225,6 +228,20 @@ class AuditorPool:
         auditor = self._auditors[name]
         awaited_times = (request.assigned_at for request in self.missing_states.awaited.get(name, ()))
         return max((auditor.missed_at, *awaited_times)) > auditor.reached_at
+
+    def find_running_retry_witnesses(self, name: str) -> Mask:
+        """Returns by worker whether its state could be the witness that an overdue retry at `name` still lacks."""
+        states = self.missing_states
+        retries = {audit.request for audit in self.assigned.values() if audit.is_retry}
+        # The time of the timeout is unknown here. `is_worker_at_fault` checks the witness's speed.
+        misses = (Miss(request, math.inf, is_timeout=True) for request in retries.intersection(states.awaited[name]))
+        return self._find_witnesses(miss for miss in misses if not states.was_overtaken(miss))
+
+    def find_deferred_retry_witnesses(self, name: str, is_readable: Mask) -> Mask:
+        """Returns by worker whether its state could be the witness without which `name` cannot start a retry."""
+        states = self.missing_states
+        workers = (worker for worker in self.deferred if is_readable[worker] and not states.can_retry(worker, name))
+        return self._find_witnesses(states.misses[worker] for worker in workers)
 
     def list_refuted(self) -> list[str]:
         """Returns the names of the auditors that have not restarted since another auditor refuted them."""
@@ -298,6 +315,9 @@ class AuditorPool:
             for worker, claim in claims.items()
             if hashes[sites[worker]] and claim.environment_hash not in hashes[sites[worker]]
         }
+
+    def _find_witnesses(self, misses: Iterable[Miss]) -> Mask:
+        return np.isin(np.arange(len(self._sites)), self.missing_states.list_witness_candidates(misses))
 
     def _find_shards(self, name: str) -> Mask:
         site = self.specs[name].site

@@ -119,14 +119,22 @@ class AuditDispatcher:
             return pool.add_audit(name, retry.rule_id, retry.task, now, is_retry=True)
 
         is_readable[[worker for worker in pool.list_cut_workers(name, now) if worker not in accused]] = False
-        if state.revealable_evidence and not needs_witness:  # Otherwise a paused run would repeat verified rounds.
-            is_verified = standings.verified_rounds >= state.revealable_evidence.round_number
-            is_verified[list(state.pins)] = False
-            is_readable &= ~is_verified
         # Workers without weight have priority, so workers that withhold their states could monopolize an auditor.
         is_control = is_readable & (standings.statuses == Status.ACTIVE)
         is_control[[*pool.deferred, *(request.worker for request in pool.missing_states.awaited[name])]] = False
-        for mask in (is_control, is_readable) if pool.needs_witness(name) else (is_readable,):
+        is_due = is_readable.copy()
+        if state.revealable_evidence and not needs_witness:  # Otherwise a paused run would repeat verified rounds.
+            is_verified = standings.verified_rounds >= state.revealable_evidence.round_number
+            is_verified[list(state.pins)] = False
+            is_due &= ~is_verified
+        # A busy auditor may start only one audit before a retry times out. A verified round is a witness too.
+        masks = (
+            is_control & pool.find_running_retry_witnesses(name),
+            is_control & is_due & pool.needs_witness(name),
+            is_due,
+            is_control & pool.find_deferred_retry_witnesses(name, is_readable),
+        )
+        for mask in filter(np.any, masks):
             state, rule_id = assign_audit(state, mask, POLICY, self._secret)
             if rule_id is not None:
                 worker, rounds = state.running_audits[rule_id].worker, state.running_audits[rule_id].rounds

@@ -34,6 +34,7 @@ class _Arrival(NamedTuple):
     worker: int
     assigned_at: float
     seconds: float
+    is_replayed: bool
 
 
 @dataclass(frozen=True)
@@ -67,9 +68,11 @@ class MissingStates:
         sizes = Counter(site for worker, site in enumerate(worker_sites) if worker not in excluded_workers)
         self._large_sites = {site for site, size in sizes.items() if size > self._limit}
 
-    def add_arrival(self, request: Request, seconds: float) -> None:
-        """Records that the state of `request` arrived after `seconds`, and was usable."""
-        self._arrivals[request.auditor].append(_Arrival(request.worker, request.assigned_at, seconds))
+    def add_arrival(self, request: Request, seconds: float, *, is_replayed: bool) -> None:
+        """Records that the state of `request` arrived after `seconds`. Only its replay shows that it was usable."""
+        arrival, arrivals = _Arrival(request.worker, request.assigned_at, seconds, is_replayed), self._arrivals
+        if arrival not in arrivals[request.auditor]:
+            arrivals[request.auditor].append(arrival)
 
     def count_round(self, rule_ids: Iterable[int]) -> None:
         """Records a committed round that sealed the workers of the audits `rule_ids`."""
@@ -85,6 +88,11 @@ class MissingStates:
         """Returns whether `auditor` has had a witness since the miss of `worker`, so that a second miss would count."""
         miss = self.misses[worker]
         return self._has_witness(miss, auditor, miss.missed_at)
+
+    def list_witness_candidates(self, misses: Iterable[Miss]) -> list[int]:
+        """Returns the workers whose states could be a witness for one of `misses`."""
+        sites = set(map(self._get_witness_site, misses))
+        return [worker for worker, site in enumerate(self._sites) if site in sites or None in sites]
 
     def find_withholding(self, now: float) -> set[int]:
         """Returns the workers that lose their weight until their state arrives."""
@@ -102,7 +110,7 @@ class MissingStates:
         The link can have failed again since `can_retry`. More than f silent workers include an honest one.
         """
         return not miss.is_timeout or (
-            self._was_overtaken(miss) and len(self._find_silent(miss.missed_at)) <= self._limit
+            self.was_overtaken(miss) and len(self._find_silent(miss.missed_at)) <= self._limit
         )
 
     def find_unanswered(self) -> set[int]:
@@ -115,24 +123,29 @@ class MissingStates:
         overdue = (request for request in requests if self._sealed_counts[request.rule_id] >= OVERDUE_ROUND_COUNT)
         timeouts = (self.misses[worker] for worker in self.find_unanswered() if self.misses[worker].is_timeout)
         misses = *timeouts, *(Miss(request, now, is_timeout=True) for request in overdue)
-        return {miss.request.worker for miss in misses if self._was_overtaken(miss)}
+        return {miss.request.worker for miss in misses if self.was_overtaken(miss)}
 
-    def _was_overtaken(self, miss: Miss) -> bool:
+    def was_overtaken(self, miss: Miss) -> bool:
         """Returns whether a witness arrived while the request was open, and early enough for its worker to follow."""
         request = miss.request
         return self._has_witness(miss, request.auditor, request.assigned_at, miss.missed_at - _RECONNECT_SECONDS)
 
+    def _get_witness_site(self, miss: Miss) -> str | None:
+        """Returns None if a worker of any site is a witness. All workers of a site of at most f can be Byzantine."""
+        site = self._sites[miss.request.worker]
+        return site if miss.is_timeout and site in self._large_sites else None
+
     def _has_witness(self, miss: Miss, auditor: str, since: float, until: float = math.inf) -> bool:
         """Returns whether `auditor` has received, by `until`, a comparable state that was requested after `since`.
 
-        All workers of a site of at most f can be Byzantine, so a worker of any site is a witness for them.
+        A transfer suffices as the witness for a timeout. An unusable state can be the fault of the auditor's replays.
         """
-        site = self._sites[miss.request.worker]
-        needs_same_site = miss.is_timeout and site in self._large_sites
+        site = self._get_witness_site(miss)
         waited_seconds = miss.missed_at - miss.request.assigned_at if miss.is_timeout else math.inf
         return any(
             since < arrival.assigned_at <= until - arrival.seconds
             and _WITNESS_SPEED_FACTOR * arrival.seconds <= waited_seconds
-            and (not needs_same_site or self._sites[arrival.worker] == site)
+            and site in (None, self._sites[arrival.worker])
+            and (miss.is_timeout or arrival.is_replayed)
             for arrival in self._arrivals[auditor]
         )
