@@ -11,7 +11,7 @@ from pullpush.algorithm.audit.weights import weigh_round
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 from pullpush.auditor.state_inbox import STATE_TIMEOUT_SECONDS
 from pullpush.config import AuditorSpec, compute_default_quorum
-from pullpush.protocol.audit import AuditorPoll, AuditReport, ReplayClaim
+from pullpush.protocol.audit import AuditorPoll, AuditReport, ReplayClaim, compute_environment_hash
 from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.messages import ContributionHeader
 from pullpush.protocol.roster import Roster
@@ -36,6 +36,7 @@ class SimulatedLeader:
         self.mismatching_workers = set()
         self.stopped_auditors = set()
         self.replay_seconds = 1.5
+        self.environment = {}
         self.now = 0.0
         self.events = []
         self.weightless_rounds = defaultdict(list)
@@ -62,7 +63,13 @@ class SimulatedLeader:
         state = fleet.state = dispatcher.history.state
         number, must_reset = state.round_number + 1, ~state.standings.has_valid_state | state.standings.has_reset_order
         claims = {
-            worker: ReplayClaim(state_hash="", batch_count=1, is_reset=bool(must_reset[worker]), rate_sums=b"")
+            worker: ReplayClaim(
+                state_hash="",
+                batch_count=1,
+                is_reset=bool(must_reset[worker]),
+                rate_sums=b"",
+                environment_hash=compute_environment_hash(self.environment),
+            )
             for worker in workers
         }
         withholding = dispatcher.pool.find_withholding(self.now)
@@ -83,6 +90,7 @@ class SimulatedLeader:
         history = AuditHistory(self.weighed.state, dispatcher.history.ledger).add_contributions(contributions)
         self.stored_history = history
         dispatcher.adopt_history(history, set(workers))
+        dispatcher.pool.set_fleet(self.roster.auditors, self.sites, history, byzantine_count=self.byzantine_count)
 
     def run_auditors(self):
         """Advances the clock by one second."""
@@ -112,8 +120,8 @@ class SimulatedLeader:
             elif 0 < state_seconds <= seconds:
                 transfer_seconds[audit_id] = state_seconds
         poll = AuditorPoll(
-            incarnation="first",
-            environment={},
+            incarnation=compute_environment_hash(self.environment),
+            environment=self.environment,
             running_audit_ids=tuple(tasks),
             awaited_audit_ids=tuple(awaited_ids),
             transfer_seconds=transfer_seconds,
@@ -131,6 +139,9 @@ class SimulatedLeader:
             tasks[task.audit_id] = task, self.now, state_seconds
 
     def _create_report(self, task, state_seconds, is_timeout):
+        own_hash = compute_environment_hash(self.environment)
+        if any(contribution.header.replay.environment_hash != own_hash for contribution in task.contributions):
+            return AuditReport(audit_id=task.audit_id, outcome="missing_state")
         if is_timeout:
             return AuditReport(audit_id=task.audit_id, outcome="missing_state", is_timeout=True)
         report = AuditReport(audit_id=task.audit_id, outcome="match", state_seconds=state_seconds)

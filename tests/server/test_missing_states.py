@@ -113,3 +113,15 @@ def test_state_that_is_not_yet_replayed_is_a_witness_only_for_a_timeout():
         states.misses[worker] = Miss(Request(worker, worker, "auditor", 0), 30, is_timeout)
     states.add_arrival(Request(2, 2, "auditor", 31), 0.1, is_replayed=False)
     assert states.can_retry(0, "auditor") and not states.can_retry(1, "auditor")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1143: earlier rounds are still assigned")
+def test_new_environment_on_all_machines_suspends_nobody():
+    leader = SimulatedLeader(["a"] * 6, 0, auditor_count=1)
+    leader.stopped_auditors.add("auditor-0")
+    leader.run_rounds(10)
+    leader.stopped_auditors.clear()
+    leader.environment = {"threads": "2"}
+    leader.start_term()
+    leader.run_rounds(30)
+    assert leader.list_failures() == []
