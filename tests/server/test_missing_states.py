@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from harness.audit_leader import SimulatedLeader
 from pullpush.auditor.state_inbox import STATE_TIMEOUT_SECONDS
@@ -115,13 +116,26 @@ def test_state_that_is_not_yet_replayed_is_a_witness_only_for_a_timeout():
     assert states.can_retry(0, "auditor") and not states.can_retry(1, "auditor")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1143: earlier rounds are still assigned")
-def test_new_environment_on_all_machines_suspends_nobody():
-    leader = SimulatedLeader(["a"] * 6, 0, auditor_count=1)
+@pytest.mark.parametrize("seed", range(3))
+def test_new_environment_on_all_machines_suspends_nobody(seed):
+    """WRONG-1143"""
+    leader = SimulatedLeader(["a"] * 6, seed, auditor_count=1)
     leader.stopped_auditors.add("auditor-0")
     leader.run_rounds(10)
     leader.stopped_auditors.clear()
     leader.environment = {"threads": "2"}
     leader.start_term()
-    leader.run_rounds(30)
+    leader.run_rounds(40)
     assert leader.list_failures() == []
+    assert leader.dispatcher.history.state.standings.verified_rounds.min() > 10
+
+
+def test_environment_that_only_one_worker_has_claimed_is_not_obsolete():
+    leader = SimulatedLeader(["a"] * 6, 0, auditor_count=1)
+    leader.run_rounds(10)
+    history, pool = leader.dispatcher.history, leader.dispatcher.pool
+    newest = history.ledger.contributions[0][-1]
+    header = replace(newest.header, replay=replace(newest.header.replay, environment_hash="invented"))
+    history = history.add_contributions({0: replace(newest, header=header)})
+    pool.set_fleet(leader.roster.auditors, leader.sites, history, byzantine_count=leader.byzantine_count)
+    assert pool.find_obsolete_environments(leader.now) == set()

@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 
@@ -95,6 +95,8 @@ class AuditorPool:
         """The auditors whose newest audit, in any incarnation, was lost or lacked its state."""
         self.refuted_incarnations: Mapping[str, str] = {}
         """The ledger's `refuted_auditors`."""
+        self._genuine_hashes: set[str] = set()
+        """The environments that an auditor has had, or that more than f workers have claimed together."""
         self._sites = self._environment_hashes = np.array([], np.str_)
 
     def set_fleet(
@@ -118,6 +120,9 @@ class AuditorPool:
         self._sites = np.array(worker_sites)
         entries = map(history.ledger.contributions.get, range(len(worker_sites)))
         self._environment_hashes = np.array([get_claim(row[-1]).environment_hash if row else "" for row in entries])
+        counts = Counter(filter(None, self._environment_hashes.tolist()))
+        self._genuine_hashes.update(key for key, count in counts.items() if count > max(byzantine_count, 1))
+        self._genuine_hashes.update(map(compute_environment_hash, self.environments.values()))
 
     def add_poll(self, name: str, poll: AuditorPoll, now: float) -> list[AssignedAudit]:
         """Records a heartbeat of the auditor `name`. Removes and returns the audits that it no longer runs."""
@@ -260,6 +265,10 @@ class AuditorPool:
             (hashes == self._auditors[name].environment_hash) | (hashes == "")
         )
         return is_readable
+
+    def find_obsolete_environments(self, now: float) -> set[str]:
+        """Returns the hashes of the environments that no worker has invented, and that no live auditor has."""
+        return self._genuine_hashes - {self._auditors[name].environment_hash for name in self.list_live(now)}
 
     def find_audited(self, now: float) -> Mask:
         """Returns by worker whether a working auditor can replay its rounds, and has not missed its last state."""

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Iterable, Set
 
 import numpy as np
+from msgspec.structs import replace
 
 from pullpush.algorithm.audit.corrections import measure_correction_error
 from pullpush.algorithm.audit.inputs import Mask
@@ -18,7 +19,7 @@ from pullpush.protocol.audit_task import AuditTask
 from pullpush.protocol.roster import Roster
 from pullpush.server.coordinator.audits.auditors import AssignedAudit, AuditorPool
 from pullpush.server.coordinator.audits.history import AuditHistory
-from pullpush.server.coordinator.audits.weighing import POLICY
+from pullpush.server.coordinator.audits.weighing import POLICY, get_claim
 
 _MAX_DETAIL_LENGTH = 300
 """Every later record repeats the detail of a conviction."""
@@ -109,9 +110,10 @@ class AuditDispatcher:
         self, name: str, roster: Roster, is_admitted: Mask, now: float, *, is_paused: bool
     ) -> AuditTask | None:
         """Returns the next audit for the auditor `name`, among the workers in `is_admitted`, or None."""
+        is_readable = self.pool.find_readable(name) & is_admitted
+        self._exclude_obsolete_rounds(is_readable, now)
         pool, state = self.pool, self.history.state
         standings = copy_table(state.standings, len(is_admitted))
-        is_readable = pool.find_readable(name) & is_admitted
         needs_witness = self._exclude_accused(name, is_readable, is_paused=is_paused)
         pool.mark_informed(state.pins)  # A worker can predict a pin, which would expire in its absence.
         accused = self.list_accused()
@@ -152,6 +154,32 @@ class AuditDispatcher:
                 )
                 return pool.add_audit(name, rule_id, task, now, is_retry=False)
         return None
+
+    def _exclude_obsolete_rounds(self, is_readable: Mask, now: float) -> None:
+        """Drops the audits of rounds in an obsolete environment, as after an upgrade of all machines.
+
+        Clears in `is_readable` each worker for as long as such a round can be picked. An accusation is never dropped.
+        """
+        if not (hashes := self.pool.find_obsolete_environments(now)):
+            return
+        state, ledger = self.history.state, self.history.ledger
+        obsolete = {
+            (worker, entry.header.round)
+            for worker in set(np.flatnonzero(is_readable).tolist()).difference(self.list_accused())
+            for entry in ledger.contributions.get(worker, ())
+            if get_claim(entry).environment_hash in hashes
+        }
+        if obsolete:
+            is_readable[[worker for worker, _ in obsolete]] = False
+            pins, running_audits = (
+                {
+                    key: audit
+                    for key, audit in audits.items()
+                    if obsolete.isdisjoint((audit.worker, number) for number in audit.rounds)
+                }
+                for audits in (state.pins, state.running_audits)
+            )
+            self.history = AuditHistory(replace(state, pins=pins, running_audits=running_audits), ledger)
 
     def _exclude_accused(self, name: str, is_readable: Mask, *, is_paused: bool) -> bool:
         """Clears in `is_readable` the accused that `name` must not replay. Returns whether it is not yet a witness."""
