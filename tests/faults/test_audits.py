@@ -61,6 +61,7 @@ class FaultyRun:
 
     def run_auditors(self):
         """Each audit takes a random number of rounds."""
+        accused_workers = self.fleet.get_status().audits.accused_workers
         for auditor in self.fleet.auditors:
             if task := auditor.poll(has_idle_slot=len(auditor.running_ids) < 3):
                 has_state = task.contributions[0].header.round in self.states[task.worker]
@@ -72,14 +73,18 @@ class FaultyRun:
             is_reset = task.contributions[0].header.replay.is_reset
             auditor.report(task, "match" if outcome == "missing_state" and is_reset else outcome)
         self.delete_states()
-        self.settle_roster()
+        self.settle_roster(accused_workers)
 
-    def settle_roster(self):
+    def settle_roster(self, accused_workers):
         """Waits for the takeovers that the reports have caused, so that none interrupts the next uploads."""
 
         def is_settled():
-            self.fleet.report_hosts()
+            hosts = self.fleet.report_hosts().hosts
             status = self.fleet.get_status()
+            # Until a conviction is committed, the status shows only that the accusation has ended.
+            decided_workers = set(accused_workers).difference(status.audits.accused_workers)
+            if any(hosts.get(index) in (None, self.hosts[index]) for index in decided_workers):
+                return False
             counts = status.audits.verdict_counts
             is_replaced = counts.get("retired", 0) <= counts.get("replaced", 0)
             return is_replaced and not status.revoked and "conviction" not in status.reason

@@ -106,7 +106,9 @@ def test_two_mismatches_by_two_auditors_convict_and_a_spare_takes_the_index(tmp_
         assert (event.verdict, event.host, event.auditor, event.detail) == (
             "convicted", "worker-1", "auditor-1", "slice 0 differs",
         )  # fmt: skip
-        assert (record.revoked, record.get_revocations()) == ((1,), frozenset())
+        assert record.revoked == (1,)
+        # The record also has the conviction if the leader has already copied it to the commit log.
+        assert record.get_revocations() <= set(fleet.get_roster().dismissals)
 
         wait_until(lambda: fleet.report_hosts().hosts.get(1) == "spare-0")
         assert fleet.start_worker(1, "spare-0").announcement.audit.must_reset
