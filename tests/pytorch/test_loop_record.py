@@ -58,6 +58,27 @@ def test_layer_that_one_epoch_unfreezes_stays_trainable_after_a_restart(cluster,
     assert train_epochs(cluster, begin_epoch) == [True, False]
 
 
+def test_mode_that_changed_with_the_flags_is_restored(cluster):
+    """WRONG-1157"""
+
+    def train_until(stop_epoch):
+        model = create_model()
+        optimizer = torch.optim.SGD(model.parameters())
+        with Worker(model, optimizer, cluster.config.path, index=0, epochs=4) as worker:
+            model[0].requires_grad_(False).eval()
+            for epoch, batches in worker.iterate_epochs([None]):
+                if epoch == stop_epoch:
+                    break
+                if epoch >= 1 and not model[0].weight.requires_grad:
+                    model[0].requires_grad_(True).train()
+                for _ in batches:
+                    assert model[0].training == (epoch >= 1)
+                    optimizer.step()
+
+    train_until(2)
+    train_until(None)
+
+
 def test_restart_that_lacks_an_added_group_is_refused(cluster):
     def add_group(epoch, model, optimizer):
         if epoch == 1:

@@ -58,6 +58,30 @@ def test_assigned_buffers_are_committed_and_a_restart_does_not_repeat_a_change(t
     assert (final["before_loop"], final["in_epoch"], final["in_hook"]) == (7, 2, 4)
 
 
+def test_start_hook_sees_the_committed_model_also_after_a_restart(tmp_path):
+    """WRONG-1156"""
+
+    def train_until(stop_round):
+        model = create_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+
+        def count_round(current, _):
+            committed = read_state_dict(cluster, current.number - 1)
+            assert all(torch.equal(tensor, committed[name]) for name, tensor in model.named_parameters())
+            model.in_hook += 1
+
+        with Worker(model, optimizer, cluster.config.path, index=0, on_round_start=count_round) as worker:
+            for batch in worker.iterate(create_batches(0)):
+                if worker.round.number == stop_round:
+                    return
+                take_step(model, optimizer, batch)
+
+    with start_cluster(tmp_path, create_model(), rounds=3, local_steps=10, algorithm=ALGORITHM) as cluster:
+        train_until(3)
+        train_until(None)
+        assert read_state_dict(cluster)["in_hook"] == 3
+
+
 def test_layers_are_plain_between_epochs_and_a_frozen_one_keeps_the_measured_statistics(tmp_path):
     """WRONG-1052"""
     model, loader = create_classifier(), create_batches(0)

@@ -8,6 +8,7 @@ from torch.optim import lr_scheduler as schedulers
 from harness.torch_training import start_cluster
 from pullpush import Worker
 from pullpush.worker.torch.schedule import Schedule
+from pullpush.worker.torch.scheduler_parts import create_factor_function
 
 SCHEDULERS = {
     "round": lambda optimizer: schedulers.LambdaLR(optimizer, lambda position: 1 if position else 1e-5),
@@ -46,3 +47,44 @@ def test_rate_ratios_do_not_depend_on_the_first_round_and_leave_the_schedule_unc
     records = record_rounds(0)
     assert record_rounds(3) == records[3:] and records[3][1][0] > 10 and records[9][1] == [0]
     assert [rate for rate, _ in records] == [rate for rate, _ in record_rounds(0, reads_ratios=False)]
+
+
+def test_scheduler_that_consumes_its_milestones_keeps_them_until_they_are_reached():
+    """WRONG-1154"""
+
+    class MilestoneSchedule(schedulers.LRScheduler):
+        def __init__(self, optimizer):
+            self.milestones, self.factor = [2, 4], 1.0
+            super().__init__(optimizer)
+
+        def get_lr(self):
+            if self.milestones and self.last_epoch >= self.milestones[0]:
+                self.milestones.pop(0)
+                self.factor *= 0.5
+            return [rate * self.factor for rate in self.base_lrs]
+
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    scheduler = MilestoneSchedule(optimizer)
+    assert create_factor_function(scheduler) is None
+    schedule = Schedule(optimizer, scheduler, "round", 6, 5)
+    for schedule_round in range(6):
+        schedule.begin_round(schedule_round)
+        schedule.get_rate_ratios(0.9)
+        assert optimizer.param_groups[0]["lr"] == 0.5 ** (schedule_round // 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1155: the preview calls the scheduler's own step")
+def test_preview_causes_no_side_effect_of_a_later_step():
+    late_positions = []
+
+    class FinalPhaseSchedule(schedulers.MultiStepLR):
+        def step(self):
+            super().step()
+            if self.last_epoch >= 5:
+                late_positions.append(self.last_epoch)
+
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    schedule = Schedule(optimizer, FinalPhaseSchedule(optimizer, [3]), "round", 6, 5)
+    schedule.begin_round(0)
+    schedule.get_rate_ratios(0.9)
+    assert not late_positions

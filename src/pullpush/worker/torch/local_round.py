@@ -204,9 +204,11 @@ class LocalRound:
             self._changes.apply()
 
     def call_start_hook(self, hook: Callable[[Round, CarriedState], None], current: Round, state: CarriedState) -> None:
-        """Call before `begin`. Calls `hook` on a plain module, and records its changes of the module."""
+        """Call before `begin`. Calls `hook` on a plain module with the committed model, and records its changes."""
         self._batch_norm.close()
         self._changes.begin_round(current.schedule_round)
+        self._transfer.load_commit_on_first_rank(is_first_round=not self.has_begun)
+        self._changes.apply()
         previous_values = self._changes.copy_tensors()
         hook(current, state)
         self._changes.record(previous_values)

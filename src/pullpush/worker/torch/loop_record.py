@@ -29,6 +29,8 @@ class _Facts(msgspec.Struct, frozen=True):
     """The `Round.schedule_round` in which `requires_grad` was last updated."""
     requires_grad: Mapping[str, bool] = {}
     """The flag of each parameter that the loop has frozen, unfrozen or added to the optimizer, by name."""
+    training: Mapping[str, bool] = {}
+    """The mode of each module that changed it along with `requires_grad`, since a flag may guard both changes."""
 
 
 class LoopRecord:
@@ -47,6 +49,7 @@ class LoopRecord:
         """Loads the record, and moves `data` to its position. The ranks adopt the record that is furthest ahead."""
         self._path = path
         self._data = data
+        self._model = model
         self._optimizer = optimizer
         excluded = set(excluded_parameters)
         self._names: dict[Tensor, str] = {
@@ -61,6 +64,7 @@ class LoopRecord:
         data.min_position = position = max(facts.position for facts in records)
         self._facts = replace(newest, position=position, failed_position=self._facts.failed_position)
         self._flags: dict[str, bool] = {}
+        self._modes: dict[str, bool] = {}
         self._has_finished_round = False
 
     def restore_flags(self, schedule_round: int) -> None:
@@ -68,15 +72,17 @@ class LoopRecord:
         if self._has_finished_round:
             return
         if schedule_round < self._facts.schedule_round:  # The run was resumed from an earlier round.
-            self._facts = replace(self._facts, schedule_round=0, requires_grad={})
+            self._facts = replace(self._facts, schedule_round=0, requires_grad={}, training={})
         for name, parameter in self._get_optimized_parameters().items():
             parameter.requires_grad_(self._facts.requires_grad.get(name, parameter.requires_grad))
-        self._flags = self._read_flags()
+        for name, module in self._model.named_modules() if self._facts.training else ():
+            module.training = self._facts.training.get(name, module.training)
+        self._flags, self._modes = self._read_flags(), self._read_modes()
 
     def record_round(self, schedule_round: int) -> None:
         """Call after a round's steps. Raises ConfigError if an earlier process trained a parameter that this lacks."""
         self._has_finished_round = True
-        facts, flags = self._facts, self._read_flags()
+        facts, flags, modes = self._facts, self._read_flags(), self._read_modes()
         if missing := [name for name, flag in facts.requires_grad.items() if flag and name not in flags]:
             raise ConfigError(
                 f"before its restart, the loop added {missing[0]} to the optimizer, which now lacks it. A restarted "
@@ -84,7 +90,9 @@ class LoopRecord:
             )
         if changes := {name: flag for name, flag in flags.items() if flag != self._flags.get(name)}:
             facts = replace(facts, schedule_round=schedule_round, requires_grad={**facts.requires_grad, **changes})
-        self._flags = flags
+            mode_changes = {name: mode for name, mode in modes.items() if mode != self._modes.get(name)}
+            facts = replace(facts, training={**facts.training, **mode_changes})
+        self._flags, self._modes = flags, modes
         self._store_facts(replace(facts, position=self._data.position) if self._data.is_ahead else facts)
 
     def record_failure(self) -> None:
@@ -107,6 +115,9 @@ class LoopRecord:
 
     def _read_flags(self) -> dict[str, bool]:
         return {name: parameter.requires_grad for name, parameter in self._get_optimized_parameters().items()}
+
+    def _read_modes(self) -> dict[str, bool]:
+        return {name: bool(module.training) for name, module in self._model.named_modules()}
 
     def _store_facts(self, facts: _Facts) -> None:
         if facts == self._facts:

@@ -32,13 +32,16 @@ class ModelTransfer:
         self._unfreezing = unfreezing
         self._has_start = False
         """Whether `arrays.parameters` still holds the values of `begin_round`."""
+        self._has_searched_early = False
         self.ranks.broadcast_arrays(arrays.committed.constants)
         self.averages.stored_keys = self.ranks.call_on_first(lambda: arrays.stored_average_keys)
 
     def begin_round(self, current: Round | None) -> None:
         """Sets the flat arrays to the start of round `current`, or to the committed model after the run."""
         arrays = self.arrays
-        self.averages.find_copies(is_last_round=bool(current and current.is_last))
+        if not self._has_searched_early:
+            self.averages.find_copies(is_last_round=bool(current and current.is_last))
+        self._has_searched_early = False
         if any(self.ranks.gather_objects(self.averages.has_averages)):  # A script may keep an average on rank 0 alone.
             self.load_commit()
             self.averages.follow_commit()
@@ -57,16 +60,27 @@ class ModelTransfer:
         self._has_start = False
         load_start(self.model, self.arrays, shares_memory=self.ranks.count == 1)
 
-    @torch.no_grad()
     def load_commit(self) -> None:
         """Sets the module to the newest committed model."""
+        committed = self.arrays.committed
+        self.ranks.broadcast_arrays(committed.parameters, committed.channel_values["buffers"])
+        self._copy_commit()
+        self.averages.begin_pause()
+
+    def load_commit_on_first_rank(self, *, is_first_round: bool) -> None:
+        """Like `load_commit`, but only rank 0 calls it, before `begin_round`."""
+        if is_first_round:  # The first search needs the script's own weights.
+            self.averages.find_copies()
+            self._has_searched_early = True
+        self._copy_commit()
+
+    @torch.no_grad()
+    def _copy_commit(self) -> None:
         self._has_start = False
         committed, tensors = self.arrays.committed, get_tensors(self.model)
-        self.ranks.broadcast_arrays(committed.parameters, committed.channel_values["buffers"])
         for spec in self.arrays.layout.specs:
             if spec.tied_to is None:
                 tensors[spec.name].copy_(convert_to_tensor(committed.views[spec.name]))
-        self.averages.begin_pause()
 
     def store_local_model(self) -> None:
         """Copies the module of rank 0 into the flat arrays."""

@@ -3,6 +3,8 @@
 import contextlib
 import copy
 import inspect
+import warnings
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from types import SimpleNamespace
@@ -76,13 +78,30 @@ def compute_first_rates(scheduler: LRScheduler, rates: list[Any] | None = None) 
     return _compute_rates(scheduler, rates, _is_initial=True)
 
 
+def _copy_scheduler(scheduler: LRScheduler) -> Any:
+    """Also copies the containers that `get_lr` may consume, but no model or loader that it refers to."""
+    duplicate = copy.copy(scheduler)
+    vars(duplicate).update(_copy_container(vars(scheduler)))
+    return duplicate
+
+
+def _copy_container(value: Any) -> Any:
+    if type(value) is list:
+        return list(map(_copy_container, value))
+    if type(value) is dict:
+        return {key: _copy_container(member) for key, member in value.items()}
+    return copy.copy(value) if isinstance(value, list | dict | set | deque) else value
+
+
+def _copy_optimizer(scheduler: LRScheduler, rates: list[Any]) -> SimpleNamespace:
+    groups = [group | {"lr": rate} for group, rate in zip(scheduler.optimizer.param_groups, rates, strict=True)]
+    return SimpleNamespace(**vars(scheduler.optimizer) | {"param_groups": groups})
+
+
 def _compute_rates(scheduler: LRScheduler, previous_rates: list[Any], **attributes: object) -> list[Any]:
     """Calls `get_lr` of a copy of the scheduler that has `attributes`."""
-    duplicate: Any = copy.copy(scheduler)
-    groups = [
-        group | {"lr": rate} for group, rate in zip(scheduler.optimizer.param_groups, previous_rates, strict=True)
-    ]
-    duplicate.optimizer = SimpleNamespace(**vars(scheduler.optimizer) | {"param_groups": groups})
+    duplicate = _copy_scheduler(scheduler)
+    duplicate.optimizer = _copy_optimizer(scheduler, previous_rates)
     vars(duplicate).update(attributes, _get_lr_called_within_step=True)
     return list(duplicate.get_lr())
 
@@ -105,7 +124,14 @@ def create_factor_function(scheduler: LRScheduler) -> Callable[..., float] | Non
     if is_custom and len(list_parts(scheduler)) == 1 and not _has_custom_step(scheduler):
         with contextlib.suppress(Exception):
             positions = [2**exponent for exponent in range(24)]
-            return function if all(function(position) == function(position, 0.5) for position in positions) else None
+            # A scheduler that keeps its progress in attributes gives other rates once it has been at a late position.
+            advanced = _copy_scheduler(scheduler)
+            advanced.optimizer = _copy_optimizer(scheduler, scheduler.base_lrs)
+            vars(advanced).update(last_epoch=positions[-1], _step_count=positions[-1] + 1, _is_initial=False)
+            with warnings.catch_warnings(action="ignore"):
+                advanced.get_lr()
+            if all(function(position) == compute_factor(advanced, position, 0.5) for position in positions):
+                return function
     return None
 
 
