@@ -123,7 +123,8 @@ def test_only_the_attackers_fail_audits_and_the_checks_find_each_planted_violati
         return set(find_audit_violations([*records, replace(changed, audit_events=changes.get("audit_events", ()))]))
 
     weightless = tuple(replace(member, trust=0) for member in last.sealed[6:])
-    retirement = AuditEvent(worker=1, host="worker-1", verdict="retired")
+    worker = last.contributors[0]  # The last alert can have quarantined any given worker.
+    retirement = AuditEvent(worker=worker, host=roster.hosts[worker], verdict="retired")
     early_verdict = AuditEvent(worker=1, host="worker-1", verdict="passed", rounds=(last.round - 1,))
     assert find_violated_checks() == set()
     assert find_violated_checks(sealed=last.sealed[:6] + weightless) == {"check_weightless"}
