@@ -50,6 +50,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [LOSS-1014: `archive --follow` and `wait` succeeded after the only copy of a round was lost](loss-1014-lost-round-is-not-reported.md)
 - [LOSS-1015: the only copy went to a new bucket or to `./localhost/`, and an export hid an archive](loss-1015-url-names-another-location.md)
 - [LOSS-1016: a repeated `run` moved the user's files out of `run.data_directory`](loss-1016-moved-dataset.md)
+- [LOSS-1130: `init` moved a stopped replica while another was behind](loss-1130-move-of-a-stopped-host.md)
 
 ## Wrong results
 
@@ -245,6 +246,15 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [WRONG-1124: a checkpoint without BatchNorm's counters lost its buffers](wrong-1124-missing-counter.md)
 - [WRONG-1125: an inner table of another length is taken for a change of classes](wrong-1125-inner-table.md)
 - [WRONG-1150: `AdjustedLoss` rewrote class indices of the shape [batch, 1]](wrong-1150-labels-with-class-axis.md)
+- [WRONG-1131: a replaced machine with most replicas served an old head](wrong-1131-replaced-majority-host.md)
+- [WRONG-1140: with long replays, a silent attacker never got a verdict](wrong-1140-long-replays-protect-silent-attacker.md)
+- [WRONG-1143: a new environment on all machines suspended honest workers](wrong-1143-upgrade-suspends-honest-workers.md)
+- [WRONG-1151: `dataset.set_epoch(epoch)` restarts a stream in every epoch](wrong-1151-stream-restarts-in-each-epoch.md)
+- [WRONG-1152: a mean of the last epochs' commits is overwritten](wrong-1152-epoch-mean-overwritten.md)
+- [WRONG-1154: probing a scheduler consumes its milestones](wrong-1154-probe-consumes-milestones.md)
+- [WRONG-1155: the preview of a schedule causes the side effects of later steps](wrong-1155-preview-has-side-effects.md)
+- [WRONG-1156: after a restart, `on_round_start` sees the script's initial model](wrong-1156-start-hook-sees-initial-model.md)
+- [WRONG-1157: a restored `requires_grad` skips the code that it guards](wrong-1157-restored-flags-skip-guarded-code.md)
 
 ## Accuracy
 
@@ -310,6 +320,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [SECURITY-1001: a convicted host got a certificate in the next run](security-1001-convicted-host-admitted.md)
 - [SECURITY-1002: a host with only an etcd member got the operator's key](security-1002-etcd-host-gets-operator-key.md)
 - [SECURITY-1003: a presigned URL's signature was printed](security-1003-presigned-url-is-printed.md)
+- [SECURITY-1132: an outdated summary let a template admit a convicted host](security-1132-outdated-summary.md)
 
 ## Stalls and crashes
 
@@ -439,6 +450,11 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [HANG-1103: a worker that loads its checkpoint after a kill in round 1 exits for good](hang-1103-checkpoint-of-the-first-round.md)
 - [HANG-1114: after `resume`, an accused worker awaited a replay that could not start](hang-1114-resume-strands-accused-worker.md)
 - [HANG-1141: `seed_everything(seed + rank)` had all workers but one refused](hang-1141-rank-seed-refuses-workers.md)
+- [HANG-1133: an old machine that nobody reached took the name from its replacement](hang-1133-unreachable-machine-takes-name.md)
+- [HANG-1134: the leader refused an edit that `init` had accepted and etcd already followed](hang-1134-deployed-edit-refused.md)
+- [HANG-1135: `revoke` beside a `drain` in flight paused the run](hang-1135-revoke-beside-drain.md)
+- [HANG-1136: an added replica that never starts cannot be removed after the leader restarts](hang-1136-absent-added-replica.md)
+- [HANG-1142: a pause for second replays never ended after one missed request](hang-1142-paused-run-has-no-witness.md)
 
 ## Other bugs
 

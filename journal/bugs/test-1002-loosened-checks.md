@@ -27,3 +27,5 @@ Second readers judged these by reading, and ran no mutation.
 | The fairness test of a successor | Weaker: nothing now shows that a successor repeats an audit from its stored history. Not restored. |
 | The test of a worker that waits for its auditor | Narrower: it no longer restarts the servers. Not restored. |
 | ACCURACY-624's expected failure, moved to seed 2 | Accepted, since the bug stays visible, and its comment has all three seeds. |
+| The deployment test's quorum, now raised in a second edit | Accepted. The single edit is refused on every path, and the changelog says so. |
+| The schedule tests, the transposed tie and the replaced replica's fixture | As strict, except that one schedule test accepts either of two refusals, and the resumed tie is tested through a patch. |

@@ -1,10 +1,8 @@
 # WRONG-1155: the preview of a schedule causes the side effects of later steps
 
-Open. Found by a test that compared ordinary scripts before and after the fix of WRONG-1061.
+Found by a test that compared ordinary scripts before and after the fix of WRONG-1061.
 
 A scheduler's own `step` also turned the augmentation off from epoch 10, and it was off from epoch 1. `Schedule._preview_rates` steps the scheduler through the run, and can undo only its attributes and the optimizer's options.
-
-None of these options was built:
 
 | Option | Verdict |
 |---|---|
@@ -12,4 +10,5 @@ None of these options was built:
 | Do not preview a class with its own `step` | Common warm-up classes have one, and would get WRONG-1061 back: 67 to 86% in place of 93.9%. |
 | Preview only while the rate rises | The result would depend on the process's first round, so a replay would differ. |
 
-The manual now states the rule. `test_preview_causes_no_side_effect_of_a_later_step` in tests/pytorch/test_rising_rate.py is the expected failure.
+The first decision was to keep the preview and state a rule in the manual. But that script was right in release 0.5.0, and a rule is no fix, so the second option was built.
+A warm-up class with its own `step` therefore keeps WRONG-1061, as in that release; it also needs a loop that clamps weights. `tests/pytorch/test_rising_rate.py` has the test, and that remainder's expected failure.

@@ -73,8 +73,8 @@ def test_scheduler_that_consumes_its_milestones_keeps_them_until_they_are_reache
         assert optimizer.param_groups[0]["lr"] == 0.5 ** (schedule_round // 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1155: the preview calls the scheduler's own step")
 def test_preview_causes_no_side_effect_of_a_later_step():
+    """WRONG-1155"""
     late_positions = []
 
     class FinalPhaseSchedule(schedulers.MultiStepLR):
@@ -88,3 +88,15 @@ def test_preview_causes_no_side_effect_of_a_later_step():
     schedule.begin_round(0)
     schedule.get_rate_ratios(0.9)
     assert not late_positions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1061: a script's own step is not previewed")
+def test_rise_of_a_scheduler_with_its_own_step_is_known():
+    class WarmUp(schedulers.ConstantLR):
+        def step(self):
+            super().step()
+
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    schedule = Schedule(optimizer, WarmUp(optimizer, 1e-5, total_iters=1), "round", 6, 5)
+    schedule.begin_round(0)
+    assert schedule.get_rate_ratios(0.9)

@@ -153,9 +153,12 @@ class Schedule:
         """Call after a round's steps. Returns each group's ratio of the highest later rate to this round's, or [].
 
         Rates are means over a round, and each further round multiplies a later rate by `decay`. The first call steps
-        the scheduler through the rest of the run.
+        the scheduler through the rest of the run, unless it has a `step` of the script's, which could change anything.
         """
         if not (self._scheduler and self._unit):
+            return []
+        classes: list[Any] = [self._scheduler_class, *map(type, list_parts(self._scheduler)[1:])]
+        if any(part_class.step.__module__ != LRScheduler.__module__ for part_class in classes):
             return []
         if len(self._rate_ratios.get(self._schedule_round, ())) != len(self._optimizer.param_groups):
             rates = self._preview_rates(self._scheduler)
