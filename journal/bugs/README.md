@@ -493,3 +493,4 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [TEST-8: a test counted the connections of an aggregator that had no slice](test-8-late-aggregator.md)
 - [TEST-1001: the checker took a reverted drift correction for a gain](test-1001-reverted-correction.md)
 - [TEST-1002: checks that were loosened after failing runs](test-1002-loosened-checks.md)
+- [TEST-1003: what the fault suite does not do](test-1003-fault-suite-gaps.md)

@@ -29,3 +29,6 @@ Second readers judged these by reading, and ran no mutation.
 | ACCURACY-624's expected failure, moved to seed 2 | Accepted, since the bug stays visible, and its comment has all three seeds. |
 | The deployment test's quorum, now raised in a second edit | Accepted. The single edit is refused on every path, and the changelog says so. |
 | The schedule tests, the transposed tie and the replaced replica's fixture | As strict, except that one schedule test accepts either of two refusals, and the resumed tie is tested through a patch. |
+| The checker's replay of `gated_nesterov`, the catch-up's copies, the majority host's read and the planted defect of handovers | As strict, or stricter. The manifest's test no longer fixes the order of its fields. |
+| The audit faults' wait for a spare, and the revocations after a conviction | Races of the harness. No test now covers a seal while a conviction is being committed. |
+| A stream with `allow_repeats` | Exact, but it expects the stale setting of WRONG-1054's open part. |

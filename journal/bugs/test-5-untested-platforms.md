@@ -8,3 +8,5 @@
 **Other releases of torch.** tests/pytorch passes on 2.14.1, and a part of it on 2.10. Releases 2.4 to 2.8 showed [HANG-140](hang-140-older-torch.md).
 
 **Open.** No GPU, etcd after 3.5, systemd or Slurm was available, so none was run.
+
+Two more requests for a GPU during the work on release 0.7.0 got no machine.

@@ -50,3 +50,11 @@ def test_chained_templates_do_not_raise_the_quorum(tmp_path, model):
         run_command("init", tmp_path / str(night), *options, "--workers", f"a={hosts}", "--initial-model", model)
         options = "--template", tmp_path / str(night) / "cluster.toml"
     assert Config.load(options[1]).quorum == 14
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="OTHER-1020: only `run` checks the baseline")
+def test_template_whose_baseline_is_missing_is_refused(tmp_path, model):
+    options = "--initial-model", model
+    run_command("init", tmp_path / "1", *HOSTS, "--workers", "a=gpu-0", *options, "--set", "gate.baseline_model=old")
+    with pytest.raises(pullpush.ConfigError, match="baseline"):
+        run_command("init", tmp_path / "2", "--template", tmp_path / "1" / "cluster.toml", *options)

@@ -137,6 +137,17 @@ def test_follower_copies_the_later_rounds_and_reports_a_lost_one(tmp_path, monke
             client.wait_for_copies()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-1014: `wait` reads no archived content")
+def test_wait_reports_a_changed_byte_in_the_only_copy(tmp_path):
+    with start_run(tmp_path / "run") as (cluster, client):
+        train_rounds(cluster, 14)
+        client.archive(tmp_path / "copy", keep_rounds=1)
+        wait_for_payloads(cluster, [0, *range(8, 15)])
+        flip_bit(find_aggregate(tmp_path / "copy", 2))
+        with pytest.raises(IntegrityError):
+            client.wait_for_copies()
+
+
 def test_moved_archive_is_adopted_whatever_its_name(tmp_path):
     """OTHER-1010"""
     with start_run(tmp_path / "run") as (cluster, client):

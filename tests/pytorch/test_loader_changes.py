@@ -178,6 +178,7 @@ def test_stream_stays_open_until_the_script_changes_it(allow_repeats):
     epochs = read_epochs(
         stream, lambda epoch: setattr(stream, "setting", 1000.0 * (epoch >= 3)), epochs=4, allow_repeats=allow_repeats
     )
+    # With `allow_repeats`, the stale setting is the open part of WRONG-1054; its fix must change that value to 1000.
     assert epochs[2][0] == (6, 0) and epochs[3][0] == (9, 0 if allow_repeats else 1000)
     assert stream.opening_count == (1 if allow_repeats else 2)
 
