@@ -57,12 +57,25 @@ def test_shard_without_an_auditor_degrades_the_run_even_if_one_returns(archive):
         check_run_outcome(summary | {"gate": {"state": "unchecked", "reason": ""}}, archive)
 
 
-def test_run_that_ends_with_an_open_accusation_is_degraded(archive):
+@pytest.mark.parametrize(
+    ("round_count", "accused_round", "is_degraded"),
+    [(200, 17, True), (200, 100, True), (200, 101, False), (200, 199, False), (12, 2, True), (11, 2, False)],
+)
+def test_open_accusation_degrades_a_run_only_if_it_lasted_most_rounds(archive, round_count, accused_round, is_degraded):
     """WRONG-1037"""
-    accusations = create_events((1, "repeat", (1,)), (2, "repeat", (1,)))
-    statistics = create_statistics(archive, round_3=accusations, round_4=create_events((1, "replaced", ())))
-    summary = summarize_statistics(statistics)
-    assert summary["degradations"] == ["a replay of worker 2 differed, and no second replay decided why"]
+    first, template, *_, last = create_statistics(archive).records
+    changes = {
+        accused_round: create_events((1, "repeat", (1,)), (2, "repeat", (1,))),
+        accused_round + 1: create_events((1, "replaced", ())),
+    }
+    rounds = []
+    for number in range(1, round_count + 1):
+        record = last if number == round_count else template
+        rounds.append(replace(record, commit=replace(record.commit, round=number), **changes.get(number, {})))
+    summary = summarize_statistics(RunStatistics([first, *rounds], [], []))
+    message = "a replay of worker 2 differed, and no second replay decided why"
+    assert summary["degradations"] == ([message] if is_degraded else [])
+    assert is_degraded or message in summary["warnings"]
 
 
 def test_short_run_without_a_passed_audit_has_a_warning(archive):

@@ -15,6 +15,8 @@ from pullpush.inspection.run_statistics import RunStatistics, describe_left_out_
 
 _MAX_MISSING_FRACTION = 0.5
 _MIN_STEP_FRACTION = 0.25
+# A second replay takes a few rounds, so any run can end before the newest accusation is decided.
+_MAX_REPLAY_ROUND_COUNT = 10
 _INVALID_REASONS = ("non-finite", "inconsistent", "wrong-parent", "wrong-run", "wrong-size", "wrong-steps")
 
 
@@ -45,6 +47,13 @@ def _find_sites_without_contributions(statistics: RunStatistics) -> set[str]:
     excluded = statistics.records[-1].excluded_workers
     sealed_sites = {sites[member.worker] for record in statistics.rounds for member in record.sealed}
     return {site for index, site in enumerate(sites) if index not in excluded} - sealed_sites
+
+
+def _count_accused_rounds(statistics: RunStatistics, accused_workers: list[int]) -> int:
+    """Returns the number of rounds since the oldest open accusation of `accused_workers` was committed."""
+    verdict_rounds = {event.worker: record.round for record in statistics.records for event in record.audit_events}
+    first_round = min(verdict_rounds[worker] for worker in accused_workers)
+    return sum(record.round >= first_round for record in statistics.rounds)
 
 
 def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
@@ -89,7 +98,9 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
         shortfalls.append(Shortfall("no worker has passed an audit, so none is verified"))
     if audits and audits.accused_workers and statistics.records[-1].commit.is_final:
         message = f"a replay of {format_indices(audits.accused_workers)} differed, and no second replay decided why"
-        shortfalls.append(Shortfall(message, is_severe=True))
+        max_round_count = max(_MAX_REPLAY_ROUND_COUNT, _MAX_MISSING_FRACTION * round_count)
+        is_severe = _count_accused_rounds(statistics, audits.accused_workers) > max_round_count
+        shortfalls.append(Shortfall(message, is_severe))
     if audits and (unreplaced := sorted(set(audits.convicted_workers).intersection(statistics.records[-1].revoked))):
         shortfalls.append(Shortfall(f"no spare took over the data of the convicted {format_indices(unreplaced)}"))
     faulty_sites = _find_faulty_sites(statistics, settings.get("algorithm.byzantine_fraction", 0.0))
