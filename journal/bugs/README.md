@@ -51,6 +51,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [LOSS-1015: the only copy went to a new bucket or to `./localhost/`, and an export hid an archive](loss-1015-url-names-another-location.md)
 - [LOSS-1016: a repeated `run` moved the user's files out of `run.data_directory`](loss-1016-moved-dataset.md)
 - [LOSS-1130: `init` moved a stopped replica while another was behind](loss-1130-move-of-a-stopped-host.md)
+- [LOSS-1160: the first round after a second host was added could be on one host](loss-1160-round-after-added-host.md)
 
 ## Wrong results
 

@@ -13,6 +13,3 @@
 All were judged by argument; none was built. The first is the likely fix.
 
 **Test.** The expected failure in `tests/cli/test_absent_added_replica.py`.
-
-That test failed once in its set-up, since round 2 committed half a second after the addition was confirmed. By reading, a replica outside the confirming majority had not learned of the second host, and its peers accept a local copy as proof.
-Such a round is on one host, like all before it, until the new replica has caught up. The test now trains until a round waits; the window itself is unchanged.

@@ -8,7 +8,7 @@
 
 **Fix.** After `takeover_seconds` without an auditor for the second replay, a spare takes the index, with the reason `mismatched` and no conviction. That index still counts toward the pause, so a faulty auditor cannot use up the spares. A run that ends with an open accusation has a warning. It is degraded if the accusation lasted more than half of the rounds and more than 10.
 
-**A wrong first rule.** Every accusation that was open at the end degraded the run. The three-round demo of docs/commands.md then exited with 8 in CI, because its attacker was first caught in round 3. One hostile worker could have failed any night in the same way, by deviating only in the last rounds. A conviction undoes no round, so the model is the same whether or not the second replay ends in time; only the rounds without the shard count.
+**A wrong first rule.** Every accusation that was open at the end degraded the run. The three-round demo of docs/commands.md then exited with 8 in CI, because its attacker was first caught in round 3. One hostile worker could have failed any night in the same way, by deviating only in the last rounds. A conviction undoes no round, so the model is the same whether or not the second replay ends in time. An accusation that ends before the run does, however late, does not degrade it; `takeover_seconds` bounds that wait if there is a spare.
 
 **Cost.** With one faulty and one absent auditor, an honest host loses its index until a pardon.
 

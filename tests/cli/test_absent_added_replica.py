@@ -1,7 +1,6 @@
 """HANG-1136: the removal of an added replica on a second host that never starts."""
 
-import subprocess
-import sys
+import threading
 
 import pytest
 from msgspec.structs import replace
@@ -13,33 +12,22 @@ from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import TENSORS, commit_round
 from tests.cli.test_stale_servers import SPARE_HOST, read_status, save_variant
 
-WORKER = """
-import pathlib, sys, pullpush, safetensors.numpy
-path = pathlib.Path(sys.argv[1])
-with pullpush.ArrayWorker(safetensors.numpy.load_file(path.with_name("initial.safetensors")), path, index=0) as worker:
-    while worker.begin_round():
-        worker.parameters += 1
-        worker.finish_round(500, 1.0)
-"""
-
 
 class PendingEditError(Exception):
     """No leader has confirmed the edit."""
 
 
 @pytest.mark.xfail(strict=True, raises=PendingEditError, reason="HANG-1136: recovery waits for the second host")
-def test_added_replica_is_removed_after_a_restart_of_the_leader(tmp_path, request):
-    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=999), use_etcd=True) as cluster:
+def test_added_replica_is_removed_after_a_restart_of_the_leader(tmp_path):
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9), use_etcd=True) as cluster:
         record_cluster_file(cluster.config)
         assert commit_round(cluster) == 1
         servers = cluster.config.document.servers
         added = replace(cluster.config.servers["replica-0"], name="replica-9", host=SPARE_HOST, port=1)
         config = save_variant(cluster, "cluster.toml", servers=(*servers, added))
         wait_until(lambda: submit_cluster_file(config).membership)
-        # A round can still commit through a replica that has not learned of the second host yet.
-        worker = subprocess.Popen([sys.executable, "-c", WORKER, cluster.config.path])
-        request.addfinalizer(lambda: (worker.kill(), worker.wait()))
-        wait_until(lambda: (status := read_status(cluster)) and "replica-9 to store round" in status.reason)
+        threading.Thread(target=commit_round, args=(cluster,), daemon=True).start()
+        wait_until(lambda: (status := read_status(cluster)) and "replica-9 to store round 2" in status.reason)
         for spec in cluster.config.get_servers("coordinator"):
             cluster.processes[spec.name].kill()
             cluster.processes[spec.name].start()

@@ -68,12 +68,13 @@ def test_open_accusation_degrades_a_run_only_if_it_lasted_most_rounds(archive, r
         accused_round: create_events((1, "repeat", (1,)), (2, "repeat", (1,))),
         accused_round + 1: create_events((1, "replaced", ())),
     }
+    changes[round_count] = create_events((1, "replaced", ()), (3, "repeat", (1,)))
     rounds = []
     for number in range(1, round_count + 1):
         record = last if number == round_count else template
         rounds.append(replace(record, commit=replace(record.commit, round=number), **changes.get(number, {})))
     summary = summarize_statistics(RunStatistics([first, *rounds], [], []))
-    message = "a replay of worker 2 differed, and no second replay decided why"
+    message = "a replay of workers 2, 3 differed, and no second replay decided why"
     assert summary["degradations"] == ([message] if is_degraded else [])
     assert is_degraded or message in summary["warnings"]
 

@@ -50,3 +50,23 @@ def test_removed_replica_that_still_votes_is_no_second_host(config):
     server_list = ServerList(leaving_replicas=(place_replicas(config, "aab").servers["replica-1"],))
     quorum = WriteQuorum.from_servers(ReplicaSets.from_names(REPLICAS), place_replicas(config, "a-b"), server_list)
     assert quorum.list_required_peers(REPLICAS[:2]) == ["replica-2"]
+
+
+@pytest.mark.parametrize(
+    ("known_hosts", "record_hosts", "record_version", "expected_peers"),
+    [
+        ("aaa", "aaab", 3, ["replica-3"]),
+        ("aaa", "aaab", 1, []),
+        ("aaab", "aaa", 3, []),
+        ("aaab", "aaa", 1, ["replica-3"]),
+    ],
+)
+def test_newer_of_record_and_server_list_gives_the_hosts(
+    config, known_hosts, record_hosts, record_version, expected_peers
+):
+    """LOSS-1160"""
+    known_config = place_replicas(config, known_hosts)
+    server_list = ServerList.from_membership(replace(Membership.from_config(known_config), version=2))
+    membership = replace(Membership.from_config(place_replicas(config, record_hosts)), version=record_version)
+    quorum = WriteQuorum.from_membership(ReplicaSets.from_names(REPLICAS), known_config, server_list, membership)
+    assert quorum.list_required_peers(REPLICAS) == expected_peers

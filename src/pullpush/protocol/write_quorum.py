@@ -3,10 +3,10 @@
 See journal/write-quorum.md.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
-from pullpush.config import Config
+from pullpush.config import Config, ServerSpec
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.server_list import ServerList
@@ -28,8 +28,26 @@ class WriteQuorum(ReplicaSets):
         `memberships` are those before and after a change. If either has all replicas on one host, a majority suffices:
         the second host then has no bundle yet, or is being removed.
         """
-        hosts = {spec.name: spec.host for spec in (*server_list.leaving_replicas, *config.get_servers("replica"))}
         listings = config.document.servers, *(membership.servers for membership in memberships)
+        return cls._from_listings(replica_sets, server_list.leaving_replicas, listings)
+
+    @classmethod
+    def from_membership(
+        cls, replica_sets: ReplicaSets, config: Config, server_list: ServerList, membership: Membership | None
+    ) -> "WriteQuorum":
+        """Returns the quorum of a record with `membership`, whose servers count if `server_list` is older."""
+        newest = server_list.merge_list(ServerList.from_membership(membership)) if membership else server_list
+        if newest.position == server_list.position or not newest.servers:
+            return cls.from_servers(replica_sets, config, server_list)
+        servers = tuple(map(newest.resolve_entry, newest.servers))
+        return cls._from_listings(replica_sets, (*server_list.leaving_replicas, *newest.leaving_replicas), [servers])
+
+    @classmethod
+    def _from_listings(
+        cls, replica_sets: ReplicaSets, leaving_replicas: Sequence[ServerSpec], listings: Sequence[Sequence[ServerSpec]]
+    ) -> "WriteQuorum":
+        """Returns the quorum with the hosts of `listings[0]`. It needs two hosts only if every listing has several."""
+        hosts = {spec.name: spec.host for spec in (*leaving_replicas, *listings[0]) if spec.role == "replica"}
         is_spread = all(len({spec.host for spec in servers if spec.role == "replica"}) > 1 for servers in listings)
         has_majority_host = any(
             replica_sets.has_majority([name for name in hosts if hosts[name] == host]) for host in hosts.values()

@@ -19,7 +19,9 @@ async def wait_for_remote_copy(service: Service, state: ReplicaState, record: Re
         return any(head == record or head.position > record.position for head in heads)
 
     replica_sets = ReplicaSets.from_record(record, service.config)
-    quorum = WriteQuorum.from_servers(replica_sets, service.config, service.transport.known_servers.server_list)
+    # A record can name a second host before this replica's next exchange of server lists.
+    server_list = service.transport.known_servers.server_list
+    quorum = WriteQuorum.from_membership(replica_sets, service.config, server_list, record.membership)
     remote_names = quorum.list_required_peers([name for name, host in quorum.hosts if host == service.spec.host])
     is_new = record.round > state.chain.head_round
     if remote_names and is_new and not has_copy(await state.peers.read_view(record.round, has_copy)):
