@@ -112,6 +112,7 @@ def test_gate_judges_the_first_metric_in_its_direction(values, lower_is_better, 
 
 def test_metrics_of_a_regression_reach_every_output(tmp_path):
     options = "--workers", 2, "--sites", 2, "--rounds", 4, "--local-steps", 10, "--no-etcd"
+    options += "--set", "run.min_local_steps=10"  # The estimated deadline may otherwise shorten a round.
     evaluator = "--evaluator", shlex.join([sys.executable, "-c", TASK + EVALUATOR])
     result = run_pullpush(
         "run", *options, *evaluator, "--output-directory", tmp_path, "--", sys.executable, "-c", TASK + SCRIPT
