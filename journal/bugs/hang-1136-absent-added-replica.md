@@ -12,4 +12,6 @@
 
 All were judged by argument; none was built. The first is the likely fix.
 
+**A second trigger,** seen once in 27 removals, needs no restart: remove one replica, and add an absent one before the leader has cleared `leaving_replicas`. By reading, that cleanup waits for the second host while it holds `_change_lock`.
+
 **Test.** The expected failure in `tests/cli/test_absent_added_replica.py`.
