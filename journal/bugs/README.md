@@ -496,3 +496,4 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [TEST-1002: checks that were loosened after failing runs](test-1002-loosened-checks.md)
 - [TEST-1003: what the fault suite does not do](test-1003-fault-suite-gaps.md)
 - [TEST-1161: the test of the metrics assumed that no round is shortened](test-1161-metrics-assume-full-rounds.md)
+- [TEST-1162: the test of HANG-190 filled a disk before the replica change was planned](test-1162-replica-change-not-planned.md)

@@ -79,6 +79,7 @@ def test_sealed_replica_change_ends_when_the_edit_is_reverted(cluster, client):
     document = cluster.config.document
     cluster.submit_edit(lambda _: replace_quorum(remove_servers(document, "replica-2"), 3))
     wait_for_status(cluster, client, lambda status: status.quorum == 3, "the leader adopts the edit")
+    cluster.wait_until(lambda: len(client.get_membership().replicas) == 2, "the next round will change the replicas")
     cluster.processes["replica-1"].control.is_disk_full = True
     cluster.start(*cluster.get_names("worker"))
     wait_for_pause(cluster, "cannot write")
