@@ -6,6 +6,11 @@ loopback or in network namespaces with capped links:
     python -m benchmarks.sync_round local --workers 64 --parameters 25000000 --compute-seconds 13
     unshare --map-root-user --net python -m benchmarks.sync_round capped --resnet --workers 32 --compute-seconds 3
 
+The largest fleet fits on one machine with several workers in each process. This run includes a leader failover:
+
+    python -m benchmarks.sync_round local --together --workers 4096 --parameters 200000 --workers-per-process 16 \\
+        --kill-leader-after-round 5
+
 On separate machines, write a cluster file with `plan`, copy its directory to every host, and then run `model` and
 `pullpush server` on the server hosts, `workers` on the worker hosts, and `report` anywhere. Give all of them the same
 options. An auditor host runs `pullpush auditor` with `python -m benchmarks.sync_resnet`.
@@ -41,6 +46,8 @@ from pullpush.launcher.topology import create_server_process, get_worker_indices
 from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
 
+_KILL_DELAY_SECONDS = 0.3
+
 
 def get_settings(options):
     algorithm = {"rule": "audited" if options.auditors or options.auditor_hosts else options.rule}
@@ -52,6 +59,15 @@ def get_settings(options):
         deadline_seconds=options.deadline_seconds,
     )
     return run, AlgorithmSettings(**algorithm)
+
+
+def kill_leader(cluster, round_number, period_seconds):
+    """Kills the leader after `round_number`, just after the workers of a `--together` run have next stopped."""
+    with pullpush.Client(cluster.config.path, timeout_seconds=600) as client:
+        next(record for record in client.follow_commits() if record.round >= round_number)
+        leader = client.get_status().leader
+    time.sleep(period_seconds - time.time() % period_seconds + _KILL_DELAY_SECONDS)
+    cluster.processes[leader].kill()
 
 
 def run_local(options):
@@ -70,8 +86,13 @@ def run_local(options):
     ):
         pullpush.save_model(cluster.config.initial_model_path, *create_tensors(options))
         cluster.start()
-        workers = WorkerProcesses(options, cluster.config, range(options.workers))
+        indices = range(options.workers)
+        workers = WorkerProcesses(options, cluster.config, indices, workers_per_process=options.workers_per_process)
+        if options.kill_leader_after_round is not None:
+            kill_leader(cluster, options.kill_leader_after_round, options.compute_seconds)
         figures = workers.wait_for_figures(options.warmup_rounds)
+        logs = [cluster.log_directory / f"{server.name}.log" for server in cluster.config.get_servers("coordinator")]
+        figures["term_count"] = sum(path.read_text().count("leading in epoch") for path in logs)
         print_figures(measure_servers(cluster.config) | summarize_run(cluster.config, options.warmup_rounds) | figures)
 
 
@@ -222,6 +243,8 @@ def main():
     parser.add_argument("--resnet", action="store_true", help="in place of --parameters and --tensors")
     parser.add_argument("--slow-site", help="all workers of this site need 3x the median time")
     parser.add_argument("--join-after-seconds", type=float, help="every fourth worker starts this late")
+    parser.add_argument("--workers-per-process", type=int, default=1, help="for `local`, like the next one")
+    parser.add_argument("--kill-leader-after-round", type=int, help="`term_count` is 2 unless a lease is lost")
     parser.add_argument("--deadline-seconds", type=float)
     parser.add_argument("--rounds", type=int, default=5, help="measured rounds")
     parser.add_argument("--warmup-rounds", type=int, default=3, help="the deadline and the relay settle after 5")
@@ -244,6 +267,8 @@ def main():
     options = parser.parse_args()
     if options.auditors and options.command == "local":
         parser.error("--auditors needs `capped --resnet`")
+    if options.workers_per_process > 1 and (options.resnet or options.trace):
+        parser.error("--workers-per-process excludes --resnet and --trace")
     if options.together:
         options.stragglers = False
     commands[options.command](options)

@@ -9,6 +9,7 @@ import os
 import queue
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import numpy as np
 
@@ -96,19 +97,19 @@ def _get_round_seconds(options, config, index, round_number):
     return seconds
 
 
-def _simulate_steps(worker, started_at, seconds):
+def _simulate_steps(worker, started_at, seconds, poll_seconds):
     """Sleeps until the round is over, at a rate of all local steps per `seconds`. Returns the step count."""
     local_steps = worker.config.run.local_steps
     step_count = 0
     while not worker.is_round_over(step_count):
         remaining_seconds = max(started_at + seconds - time.monotonic(), 0)
-        time.sleep(min(remaining_seconds, _POLL_INTERVAL_SECONDS))
+        time.sleep(min(remaining_seconds, poll_seconds))
         elapsed_seconds = time.monotonic() - started_at
         step_count = min(int(local_steps * elapsed_seconds / max(seconds, 1e-9)), local_steps)
     return step_count
 
 
-def _run_array_worker(options, tensors, specs, noise, config, index, meter, get_round_seconds):
+def _run_array_worker(options, tensors, specs, noise, poll_seconds, config, index, meter, get_round_seconds):
     generator = np.random.default_rng(index)
     is_joiner = options.join_after_seconds is not None and index % 4 == 0
     if is_joiner:
@@ -124,7 +125,7 @@ def _run_array_worker(options, tensors, specs, noise, config, index, meter, get_
             started_at, seconds = time.monotonic(), get_round_seconds(current.number)
             offset = generator.integers(len(noise) - len(worker.parameters))
             worker.parameters += noise[offset : offset + len(worker.parameters)]
-            step_count = _simulate_steps(worker, started_at, seconds)
+            step_count = _simulate_steps(worker, started_at, seconds, poll_seconds)
             meter.record_stop()
             # A delay does not react to drift correction, so the learning rate is given as one per step.
             worker.finish_round(step_count, float(step_count))
@@ -132,9 +133,12 @@ def _run_array_worker(options, tensors, specs, noise, config, index, meter, get_
 
 
 class WorkerProcesses:
-    """Forks the workers. `enter_host(index)` is a context in which that of worker `index` starts."""
+    """Forks the workers. `enter_host(index)` is a context in which that of worker `index` starts.
 
-    def __init__(self, options, config, indices, enter_host=contextlib.nullcontext):
+    The `workers_per_process` workers of a process are threads, and their CPU time and memory are the whole process's.
+    """
+
+    def __init__(self, options, config, indices, enter_host=contextlib.nullcontext, workers_per_process=1):
         self._context = multiprocessing.get_context("fork")
         self._results = self._context.Queue()
         self._processes = []
@@ -142,18 +146,22 @@ class WorkerProcesses:
         self._training_megabytes = None
         if options.resnet:
             run_worker = _import_resnet().run_worker
-            self._start_process(lambda _: _import_resnet().train_alone())
+            self._start_process([(lambda _: _import_resnet().train_alone(), None)])
             self._training_megabytes = self._collect_results()[0][1]
         else:
             noise_size = options.parameters + 256 * options.tensors + 2**22
             noise = np.random.default_rng(1).standard_normal(noise_size, np.float32) * np.float32(1e-3)
-            run_worker = functools.partial(_run_array_worker, options, *create_tensors(options), noise)
+            poll_seconds = _POLL_INTERVAL_SECONDS * workers_per_process
+            run_worker = functools.partial(_run_array_worker, options, *create_tensors(options), noise, poll_seconds)
         gc.freeze()
-        for index in indices:
+        workers = []
+        for index in (indices := list(indices)):
             get_round_seconds = functools.partial(_get_round_seconds, options, config, index)
-            with enter_host(index):
-                function = functools.partial(run_worker, config, index, get_round_seconds=get_round_seconds)
-                self._start_process(function, config.worker_sites[index])
+            function = functools.partial(run_worker, config, index, get_round_seconds=get_round_seconds)
+            workers.append((function, config.worker_sites[index]))
+        for first in range(0, len(workers), workers_per_process):
+            with enter_host(indices[first]):
+                self._start_process(workers[first : first + workers_per_process])
 
     def wait_for_figures(self, first_round):
         """Returns the workers' figures for the rounds after `first_round`, once all workers have ended."""
@@ -173,13 +181,24 @@ class WorkerProcesses:
             "idle_seconds_median": statistics.median(idle_seconds),
         }
 
-    def _start_process(self, function, site=None):
-        def run():
+    def _start_process(self, workers):
+        """Runs `workers`, pairs of a function and its site, in one process."""
+
+        def run_worker(function, site):
             meter = RoundMeter()
             if self._trace_path:
                 meter.time_requests()
             function(meter)
-            self._results.put(([row | {"site": site} for row in meter.rows], read_peak_megabytes(os.getpid())))
+            return [row | {"site": site} for row in meter.rows]
+
+        def run():
+            if len(workers) == 1:
+                rows = run_worker(*workers[0])
+            else:
+                executor = ThreadPoolExecutor(len(workers))
+                futures = [executor.submit(run_worker, *worker) for worker in workers]
+                rows = [row for future in as_completed(futures) for row in future.result()]
+            self._results.put((rows, read_peak_megabytes(os.getpid())))
 
         self._processes.append(self._context.Process(target=run, daemon=True))
         self._processes[-1].start()
@@ -191,7 +210,7 @@ class WorkerProcesses:
                 results.append(self._results.get(timeout=1))
                 continue
             if failed := [process for process in self._processes if process.exitcode]:
-                raise SystemExit(f"{len(failed)} of {len(self._processes)} workers failed")
+                raise SystemExit(f"{len(failed)} of {len(self._processes)} worker processes failed")
         while self._processes:
             self._processes.pop().join()
         return results
