@@ -14,6 +14,7 @@ from harness.resnet import create_resnet50
 from pullpush.worker.torch.tensors import convert_to_arrays, describe_tensors, get_tensors
 
 _FULL_STEP_COUNT = 3
+_IMAGE_SHAPE = 3, 32, 32
 
 
 def create_model():
@@ -33,7 +34,7 @@ def create_training(index):
     *parameters, bias = model.parameters()
     optimizers = [torch.optim.SGD(group, lr=1e-4, momentum=0.9, foreach=True) for group in ([bias], parameters)]
     torch.manual_seed(1 + index)
-    batches = [(torch.randn(4, 3, 32, 32), torch.randint(1000, (4,))) for _ in range(12)]
+    batches = [(torch.randn(4, *_IMAGE_SHAPE), torch.randint(1000, (4,))) for _ in range(12)]
 
     def take_step(step_index, images, labels):
         if step_index < _FULL_STEP_COUNT:
@@ -55,7 +56,7 @@ def train_alone():
 def run_worker(config, index, meter, get_round_seconds):
     model, optimizers, batches, take_step = create_training(index)
     number = None
-    with pullpush.Worker(model, optimizers, config.path, index=index) as worker:
+    with pullpush.Worker(model, optimizers, config.path, index=index, input_shape=_IMAGE_SHAPE) as worker:
         for batch in worker.iterate(batches):
             if worker.round.number != number:
                 number = worker.round.number
@@ -69,7 +70,7 @@ def run_worker(config, index, meter, get_round_seconds):
 def replay_rounds():
     """The script that an auditor runs."""
     model, optimizers, batches, take_step = create_training(int(os.environ["PULLPUSH_WORKER_INDEX"]))
-    with pullpush.Worker(model, optimizers) as worker:
+    with pullpush.Worker(model, optimizers, input_shape=_IMAGE_SHAPE) as worker:
         for batch in worker.iterate(batches):
             take_step(worker.step_count, *batch)
 

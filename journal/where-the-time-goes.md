@@ -179,6 +179,11 @@ The leader's host computed for 2.2 s of that interval on each of its four cores,
 
 In the first run of 256, one machine's workers had not exited 45 s after the final commit. Its disk was busy for all of that time and its cores were idle, so they probably waited for the disk. An audited worker writes 300 MB a round.
 
+## The fourth question
+
+The earlier figures omit `input_shape`, and nobody has traced the interval from the seal to the commit, which is the largest item. One machine has neither the latency nor the separate links that this interval probably waits for.
+Which stages make up that interval in release 0.7.0, with `input_shape`? The smallest fleet is again 256 workers, four to a machine, with 32 servers and eight auditors.
+
 ## What stands in the way
 
 The round is 2.5 to 3.3 times its limit, against an aim of 2. The workers' cores are idle for two thirds of that time, so the coordination is what remains.
