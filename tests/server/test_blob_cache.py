@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import tempfile
+import threading
 from types import SimpleNamespace
 
 import msgspec
@@ -151,3 +153,12 @@ def test_full_disk_serves_the_blob_uncached(monkeypatch, caplog):
         monkeypatch.setattr(tempfile, "TemporaryFile", lambda buffering: full_file)
         read_concurrently(StubTransport(), ["/first"] * 2)
     assert "No space left on device" in caplog.text
+
+
+@pytest.mark.parametrize("name", ["pread", "pwrite"])
+def test_slow_disk_does_not_block_the_event_loop(monkeypatch, name):
+    """A blocked loop sends no heartbeats, so the leader would drop the aggregator."""
+    threads, function = set(), getattr(os, name)
+    monkeypatch.setattr(os, name, lambda *arguments: threads.add(threading.current_thread()) or function(*arguments))
+    read_concurrently(StubTransport(), ["/first"])
+    assert threads and threading.current_thread() not in threads

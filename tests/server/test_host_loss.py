@@ -78,7 +78,7 @@ def test_standby_finds_the_lost_hosts_of_the_leaders_site(listener, server):
         await asyncio.Future()
 
     async def watch_peers():
-        watch = PeerWatch(SimpleNamespace(config=config, call=call), "own")
+        watch = PeerWatch(SimpleNamespace(config=config, call=call, fetch=call), "own")
         task = asyncio.create_task(watch.run())
         assert await watch.changed.wait_until(lambda: watch.lost_hosts, 30)
         task.cancel()

@@ -219,6 +219,8 @@ class AggregatorReport(Struct, frozen=True):
     refusals: list[Refusal] = []
     results: list[ReduceResult] = []
     sketches: list[AggregateSketch] = []
+    placement: Placement | None = None
+    """In a link's first report: the newest placement that any leader has sent. A new leader continues from it."""
 
 
 class AggregatorOrder(Struct, frozen=True):

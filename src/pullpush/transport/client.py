@@ -184,11 +184,16 @@ class Transport:
             async with self._session.post(**address, data=data, headers=headers, timeout=timeout) as response:
                 self._has_response = True
                 self._connect_timeouts.pop(server, None)
-                if response.status == 409:
-                    raise RefusedError(*msgspec.json.decode(await response.read(), type=tuple[str, str]))
-                if response.status != 200:
-                    raise UnavailableError(f"{server}: {(await response.text())[:1000]}")
-                yield response
+                try:
+                    if response.status == 409:
+                        raise RefusedError(*msgspec.json.decode(await response.read(), type=tuple[str, str]))
+                    if response.status != 200:
+                        raise UnavailableError(f"{server}: {(await response.text())[:1000]}")
+                    yield response
+                except RuntimeError as error:  # aiohttp raises it for a read of the body after `close`.
+                    if not self._session.closed:
+                        raise
+                    raise UnavailableError(f"the connections were closed during a request to {server}") from error
 
     async def call(
         self,

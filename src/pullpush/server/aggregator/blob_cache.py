@@ -7,6 +7,7 @@ import tempfile
 import time
 import weakref
 from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,6 +23,10 @@ IDLE_SECONDS = 10.0
 MAX_BYTES = 2**30
 MAX_BLOB_COUNT = 4096
 
+# Separate from the default executor, so that a slow disk delays no measurement of an upload. With one thread, a file
+# is created only once.
+_write_executor = ThreadPoolExecutor(1)
+_read_executor = ThreadPoolExecutor(2)
 _logger = logging.getLogger(__name__)
 
 
@@ -51,7 +56,11 @@ class _CacheFile:
 
     async def iterate_chunks(self, start: int, stop: int) -> AsyncIterator[Bytes]:
         for offset in range(start, stop, CHUNK_SIZE):
-            yield np.frombuffer(os.pread(self._descriptor, min(CHUNK_SIZE, stop - offset), offset), np.uint8)
+            size = min(CHUNK_SIZE, stop - offset)
+            yield await asyncio.get_running_loop().run_in_executor(_read_executor, self._read_chunk, offset, size)
+
+    def _read_chunk(self, offset: int, size: int) -> Bytes:
+        return np.frombuffer(os.pread(self._descriptor, size, offset), np.uint8)
 
 
 @dataclass(frozen=True)
@@ -107,7 +116,7 @@ class BlobCache:
                 blob.file.reserved_bytes += blob.size
                 offset = blob.offset
                 async for chunk in response.content.iter_any():
-                    blob.file.write(chunk, offset)
+                    await asyncio.get_running_loop().run_in_executor(_write_executor, blob.file.write, chunk, offset)
                     offset += len(chunk)
             return blob
 

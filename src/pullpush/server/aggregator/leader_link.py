@@ -1,10 +1,10 @@
 """An aggregator's side of the WebSocket to one coordinator."""
 
 import asyncio
+from collections import deque
 from collections.abc import Iterable
 
 import msgspec
-from aiohttp import web
 
 from pullpush.concurrency import Signal
 from pullpush.protocol.membership import Membership
@@ -12,13 +12,17 @@ from pullpush.protocol.messages import (
     AggregateSketch,
     AggregatorReport,
     Announcement,
+    Placement,
     Receipt,
     ReduceResult,
     Refusal,
 )
 from pullpush.protocol.records import Manifest
+from pullpush.transport.fragments import FragmentedSocket
 
 HEARTBEAT_SECONDS = 0.4
+MAX_BATCH_BYTES = 256 * 1024
+"""A report takes no further receipt beyond this size, so that a backlog of receipts delays no result for long."""
 _BATCH_SECONDS = 0.002
 
 
@@ -32,7 +36,7 @@ class LeaderLink:
         self.announcement: Announcement | None = None
         self.manifest: Manifest | None = None
         self.membership: Membership | None = None
-        self._receipts = held_receipts
+        self._receipts = deque(held_receipts)
         self._refusals: set[Refusal] = set()
         self._results: list[ReduceResult] = []
         self._sketches = list(sketches)
@@ -60,17 +64,32 @@ class LeaderLink:
     def set_incarnation(self, incarnation: str) -> None:
         """Sets a new incarnation, by which the next report tells the leader that every slice was dropped."""
         self._incarnation = incarnation
-        self._receipts = []
+        self.clear_receipts()
 
-    async def send_reports(self, websocket: web.WebSocketResponse) -> None:
-        """Sends the queued items in batches, or an empty report every HEARTBEAT_SECONDS. Never returns."""
+    def clear_receipts(self) -> None:
+        """Drops the unsent receipts, whose slices are no longer held."""
+        self._receipts.clear()
+
+    async def send_reports(self, socket: FragmentedSocket, placement: Placement | None) -> None:
+        """Sends the queued items in batches, or an empty report every HEARTBEAT_SECONDS. Never returns.
+
+        The first report has only `placement`, since a new leader places no slices until that report has arrived.
+        """
+        report = AggregatorReport(self._incarnation, placement=placement)
         while True:
-            refusals = list(self._refusals)
-            report = AggregatorReport(self._incarnation, self._receipts, refusals, self._results, self._sketches)
-            self._receipts = []
-            self._refusals = set()
-            self._results = []
-            self._sketches = []
-            await websocket.send_bytes(msgspec.msgpack.encode(report))
+            await socket.send_message(msgspec.msgpack.encode(report))
             await asyncio.sleep(_BATCH_SECONDS)
             await self._changed.wait_until(lambda: self._receipts or self._refusals or self._results, HEARTBEAT_SECONDS)
+            report = self._take_report()
+
+    def _take_report(self) -> AggregatorReport:
+        receipts: list[Receipt] = []
+        byte_count = 0
+        while self._receipts and byte_count < MAX_BATCH_BYTES:
+            receipts.append(self._receipts.popleft())
+            byte_count += len(msgspec.msgpack.encode(receipts[-1]))
+        report = AggregatorReport(self._incarnation, receipts, list(self._refusals), self._results, self._sketches)
+        self._refusals = set()
+        self._results = []
+        self._sketches = []
+        return report

@@ -6,19 +6,20 @@ import logging
 import secrets
 
 import msgspec
-from aiohttp import WSMsgType, web
+from aiohttp import web
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.concurrency import race, start_task
 from pullpush.config import Config
-from pullpush.errors import ConfigError, PullPushError, RefusedError
+from pullpush.errors import ConfigError, PullPushError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import (
     AggregateSketch,
     AggregatorOrder,
     Announcement,
+    Placement,
     ReducePlan,
     ReduceResult,
 )
@@ -26,7 +27,7 @@ from pullpush.protocol.records import Manifest
 from pullpush.protocol.server_list import ServerList
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.correction_store import CorrectionStore
-from pullpush.server.aggregator.leader_link import LeaderLink
+from pullpush.server.aggregator.leader_link import HEARTBEAT_SECONDS, LeaderLink
 from pullpush.server.aggregator.reads import AggregatorReads
 from pullpush.server.aggregator.reduction import create_reduction
 from pullpush.server.aggregator.relay_groups import RelayGroups
@@ -39,6 +40,7 @@ from pullpush.server.server_list_route import serve_server_list
 from pullpush.shuffle.relay import ShuffleRelay
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.credentials import read_sketch_seed
+from pullpush.transport.fragments import FragmentedSocket
 from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import read_pieces
 
@@ -58,6 +60,8 @@ class Aggregator(Service):
         self._incarnation = secrets.token_hex(4)
         self._state = AggregatorState(name)
         self._offered_manifest: Manifest | None = None
+        self._placement: Placement | None = None
+        """The newest placement that has assigned slices."""
         self._algorithm: ResolvedSettings
         self._admission = Admission(self, self._state)
         self._reads = AggregatorReads(self, self._state)
@@ -83,20 +87,21 @@ class Aggregator(Service):
 
     async def _handle_link(self, call: Call) -> web.WebSocketResponse:
         websocket = await call.accept_websocket()
+        socket = FragmentedSocket(websocket)
         uploads = self._state.uploads
         receipts = [held.receipt for held in uploads.held.values()] if uploads else []
         link = LeaderLink(self._incarnation, receipts, self._state.sketches.values())
 
         async def receive_orders() -> None:
-            while (message := await websocket.receive()).type == WSMsgType.BINARY:
-                order = msgspec.msgpack.decode(message.data, type=AggregatorOrder)
+            while True:
+                order = msgspec.msgpack.decode(await socket.receive_message(), type=AggregatorOrder)
                 link.manifest = order.manifest or link.manifest
                 # If the other leader is in fact the outdated one, it steps down, and this leader reconnects.
                 if self._is_superseded(link, order.announcement):
-                    return
+                    raise UnavailableError("another leader has a later term")
                 self._offered_manifest = link.manifest
                 if self._must_yield_to_other_run(link, order.announcement):
-                    return
+                    raise UnavailableError("another leader has another run")
                 self._apply_order(link, order)
                 # Exchanges take their locks in slice order, so the lowest unfinished slice runs on every aggregator,
                 # which prevents a deadlock.
@@ -106,8 +111,10 @@ class Aggregator(Service):
 
         async def send_reports() -> None:
             # The first report makes the leader place slices here, so it must follow an accepted order.
-            await self._state.changed.wait_until(lambda: link.announcement)
-            await link.send_reports(websocket)
+            while not await self._state.changed.wait_until(lambda: link.announcement, HEARTBEAT_SECONDS):
+                if socket.has_partial_message:  # The first order has the manifest, which can take long to arrive.
+                    await socket.send_message(b"")
+            await link.send_reports(socket, self._placement)
 
         self._state.links.add(link)
         try:
@@ -115,6 +122,8 @@ class Aggregator(Service):
         except ConfigError as error:
             _logger.error("%s", error)
             await asyncio.sleep(_REJECTION_DELAY_SECONDS)  # The leader reconnects as soon as the link closes.
+        except (UnavailableError, ConnectionError) as error:
+            _logger.info("the link to %s ended: %s", call.peer.name, error)
         finally:
             self._state.links.discard(link)
         return websocket
@@ -174,13 +183,18 @@ class Aggregator(Service):
             committed = round_number - 1, order.announcement.head.attempt
             state.cancel_jobs([key for key in state.jobs if (key.round, key.attempt) != committed])
             state.uploads.open_round(round_number)
+            for other in state.links:
+                other.clear_receipts()
         # A new incarnation makes the workers of any other leader, who see no change, resend their slices.
         if is_resumed or is_other_run or is_failed:
             self._incarnation = secrets.token_hex(4)
+            self._placement = None
             for other in state.links:
                 other.set_incarnation(self._incarnation)
         if round_number == state.uploads.round:
             state.announcement = order.announcement
+            if order.announcement.placement.sites:
+                self._placement = order.announcement.placement
             self.membership_config.membership = link.membership
             state.uploads.discard(order.discarded_tokens)
         state.changed.notify()

@@ -1,24 +1,32 @@
 """The leader's connections to the aggregators, which also detect an aggregator's failure."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Callable, Iterable, Set
 
 import msgspec
-from aiohttp import WSMsgType
 
-from pullpush.concurrency import Signal, maintain_tasks, race
+from pullpush.concurrency import TRANSIENT_ERRORS, Signal, maintain_tasks, race
+from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import AggregatorOrder, AggregatorReport, Announcement, ReducePlan, ReduceResult
+from pullpush.protocol.messages import (
+    AggregatorOrder,
+    AggregatorReport,
+    Announcement,
+    Placement,
+    ReducePlan,
+    ReduceResult,
+)
 from pullpush.protocol.records import Manifest
 from pullpush.server.aggregator.leader_link import HEARTBEAT_SECONDS
+from pullpush.server.commit_log.interface import compute_lease_seconds
 from pullpush.server.coordinator.host_loss import wait_for_host_loss
 from pullpush.server.coordinator.term import Term
+from pullpush.transport.fragments import FragmentedSocket
 
-SILENCE_TIMEOUT_SECONDS = 2.0
-"""Closes the link to an aggregator that sends no report for this long, even if its host accepts connections."""
+LINK_TIMEOUT_SECONDS = 0.7
+"""How long a new leader waits for an aggregator that is not expected to hold slices."""
 _REPORT_DUE_SECONDS = HEARTBEAT_SECONDS + 0.05
 
 _logger = logging.getLogger(__name__)
@@ -43,6 +51,13 @@ class AggregatorLinks:
         """The reason, by server name, why a reachable server is not used."""
         self.lost_hosts: Set[str] = set()
         """The hosts that were lost when the term began. The leader does not wait for their aggregators."""
+        self.suspects: Set[str] = set()
+        """The aggregators that had answered no ping when the term began."""
+        self._first_placements: dict[str, Placement] = {}
+        """By aggregator: the placement in its first report."""
+        self._open_names: set[str] = set()
+        self._end_reasons: dict[str, str] = {}
+        """By aggregator: why its last link has ended, or could not be opened."""
         self._version = 0
         self._discarded_tokens: dict[str, list[int]] = {}
         self._plans: dict[str, list[ReducePlan]] = {}
@@ -85,12 +100,33 @@ class AggregatorLinks:
         self.avoided = reasons
         self._changed.notify()
 
-    def is_complete(self) -> bool:
-        """Returns whether every aggregator is live, avoided or on a lost host."""
-        return all(
-            server.name in self.live or server.name in self.avoided or server.host in self.lost_hosts
-            for server in self._term.config.get_servers("aggregator")
-        )
+    async def wait_for_first_reports(self) -> Placement | None:
+        """Returns the previous leader's placement, if any, once every aggregator that may hold slices is live or lost.
+
+        An open link has no time limit: if it is slow, so is the path on which its site would upload to another site.
+        """
+        config, placements = self._term.config, self._first_placements
+
+        def find_absent() -> set[str]:
+            names = {server.name for server in config.get_servers("aggregator") if server.host not in self.lost_hosts}
+            # At the start of a run, an aggregator that refuses the connection may be about to listen.
+            return names - self.live.keys() - self.avoided.keys() - (self._end_reasons.keys() if placements else set())
+
+        def find_absent_holders() -> set[str]:
+            names = find_absent() - self._end_reasons.keys()
+            return names & {name for old in placements.values() for name in old.incarnations} if placements else names
+
+        await self._changed.wait_until(lambda: not find_absent(), LINK_TIMEOUT_SECONDS)
+        timeout_seconds = max(map(self._compute_idle_timeout, find_absent()), default=0) - LINK_TIMEOUT_SECONDS
+        await self._changed.wait_until(lambda: not find_absent_holders() - self.suspects, timeout_seconds)
+        await self._changed.wait_until(lambda: not find_absent_holders() & self._open_names)
+        # An aggregator whose link had been closed has an outdated placement.
+        candidates = list(placements.values())
+        return max(candidates, key=candidates.count, default=None)
+
+    def _compute_idle_timeout(self, name: str) -> float:
+        """Returns how long the link to `name` may carry no data. Like a lease, it grows with the load of the hosts."""
+        return max(compute_lease_seconds(self._term.config, server) for server in (name, self._term.service.name))
 
     def _list_aggregators(self) -> list[str]:
         return [server.name for server in self._term.config.get_servers("aggregator")]
@@ -103,60 +139,88 @@ class AggregatorLinks:
         await asyncio.sleep(self._excluded_until.pop(name, 0) - time.monotonic())
         await self._changed.wait_until(lambda: name not in self.avoided)
         transport = self._term.service.transport
-        address, spec = self._find_address(name), self._term.config.servers.get(name)
-        async with transport.subscribe(name, routes.LINK.get_path()) as websocket:
-            received_at = time.monotonic()
+        address, spec = self._find_address(name), transport.get_server(name)
 
-            async def wait_for_move() -> None:
-                """Returns once the aggregator has moved, even if the process at the old address still runs."""
-                while self._find_address(name) == address:
-                    await transport.known_servers.changed.wait()
+        async def wait_for_move() -> str:
+            """Returns once the aggregator has moved, even if the process at the old address still runs."""
+            while self._find_address(name) == address:
+                await transport.known_servers.changed.wait()
+            return "it has moved"
 
-            async def wait_until_avoided() -> None:
-                await self._changed.wait_until(lambda: name in self.avoided)
+        async def wait_until_avoided() -> str:
+            await self._changed.wait_until(lambda: name in self.avoided)
+            return "it is avoided"
 
-            async def wait_for_loss() -> None:
-                assert spec is not None
-                await wait_for_host_loss(spec, self._term.service.spec.host, lambda: received_at + _REPORT_DUE_SECONDS)
+        async def wait_for_loss(socket: FragmentedSocket) -> str:
+            await wait_for_host_loss(
+                spec, self._term.service.spec.host, lambda: socket.received_at + _REPORT_DUE_SECONDS
+            )
+            return "its host does not answer"
 
-            async def send_orders() -> None:
-                manifest: Manifest | None = self._term.run.slicing.manifest
-                sent_membership = None
-                while name not in self._excluded_until:
-                    version = self._version
-                    membership = self._term.membership
-                    order = AggregatorOrder(
-                        announcement=self._get_announcement(),
-                        manifest=manifest,
-                        membership=None if membership is sent_membership else membership,
-                        discarded_tokens=self._discarded_tokens.pop(name, []),
-                        plans=self._plans.pop(name, []),
-                    )
-                    await websocket.send_bytes(msgspec.msgpack.encode(order))
-                    manifest = None
-                    sent_membership = membership
-                    while version == self._version and not any(
-                        name in pending for pending in (self._plans, self._discarded_tokens, self._excluded_until)
-                    ):
-                        await self._changed.wait()
+        try:
+            async with transport.subscribe(name, routes.LINK.get_path()) as websocket:
+                socket = FragmentedSocket(websocket)
+                self._open_names.add(name)
+                try:
+                    transfers = self._receive_reports(name, socket), self._send_orders(name, socket)
+                    reason = await race(wait_for_move(), wait_until_avoided(), wait_for_loss(socket), *transfers)
+                except (UnavailableError, OSError) as error:
+                    reason = str(error) or type(error).__name__
+                self._end_link(name, reason)
+        except TRANSIENT_ERRORS as error:
+            self._end_link(name, str(error))
+            raise
+        finally:
+            self._remove_link(name)
 
-            async def receive_reports() -> None:
-                nonlocal received_at
-                while (message := await websocket.receive(SILENCE_TIMEOUT_SECONDS)).type == WSMsgType.BINARY:
-                    received_at = time.monotonic()
-                    report = msgspec.msgpack.decode(message.data, type=AggregatorReport)
-                    if self.live.get(name) != report.incarnation:
-                        self.live[name] = report.incarnation
-                        self._on_live_change()
-                    self._on_report(name, report)
-                    for result in report.results:
-                        self._on_result(name, result)
+    def _end_link(self, name: str, reason: str) -> None:
+        if name in self.live:
+            _logger.warning("lost the link to %s: %s", name, reason)
+        elif reason != self._end_reasons.get(name):
+            level = logging.WARNING if name in self._open_names else logging.INFO
+            _logger.log(level, "the link to %s ended before its first report: %s", name, reason)
+        self._end_reasons[name] = reason
+        self._remove_link(name)
 
-            try:
-                with contextlib.suppress(OSError):
-                    await race(wait_for_move(), wait_until_avoided(), wait_for_loss(), receive_reports(), send_orders())
-            finally:
-                self._plans.pop(name, None)
-                if self.live.pop(name, None):
-                    _logger.warning("lost the link to %s", name)
-                    self._on_live_change()
+    def _remove_link(self, name: str) -> None:
+        self._open_names.discard(name)
+        self._plans.pop(name, None)
+        self._changed.notify()
+        if self.live.pop(name, None):
+            self._on_live_change()
+
+    async def _send_orders(self, name: str, socket: FragmentedSocket) -> str:
+        manifest: Manifest | None = self._term.run.slicing.manifest
+        sent_membership = None
+        while name not in self._excluded_until:
+            version = self._version
+            membership = self._term.membership
+            order = AggregatorOrder(
+                announcement=self._get_announcement(),
+                manifest=manifest,
+                membership=None if membership is sent_membership else membership,
+                discarded_tokens=self._discarded_tokens.pop(name, []),
+                plans=self._plans.pop(name, []),
+            )
+            await socket.send_message(msgspec.msgpack.encode(order))
+            manifest = None
+            sent_membership = membership
+            while version == self._version and not any(
+                name in pending for pending in (self._plans, self._discarded_tokens, self._excluded_until)
+            ):
+                await self._changed.wait()
+        return "it has failed an attempt"
+
+    async def _receive_reports(self, name: str, socket: FragmentedSocket) -> str:
+        idle_seconds = self._compute_idle_timeout(name)
+        while True:
+            report = msgspec.msgpack.decode(await socket.receive_message(idle_seconds), type=AggregatorReport)
+            if report.placement:
+                self._first_placements.setdefault(name, report.placement)
+            if self.live.get(name) != report.incarnation:
+                self.live[name] = report.incarnation
+                self._changed.notify()
+                self._on_live_change()
+            self._on_report(name, report)
+            for result in report.results:
+                self._on_result(name, result)

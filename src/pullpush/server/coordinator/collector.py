@@ -22,8 +22,6 @@ from pullpush.server.coordinator.round_state import Contribution, RoundState
 from pullpush.server.coordinator.schedule_votes import find_outvoted_workers
 from pullpush.server.coordinator.term import Term
 
-LINK_TIMEOUT_SECONDS = 0.7
-"""How long a new leader waits for all aggregators before it places the slices on those that answered."""
 MAX_WAIT_SECONDS = 1.0
 """The longest interval between two checks of the open round, so that a changed cluster file is noticed."""
 
@@ -49,6 +47,8 @@ class Collector:
         self.failure: str | None = None
         self._first_round = term.run.head.round + 1
         self._is_placing = False
+        self._inherited_placement: Placement | None = None
+        """The previous leader's placement, until this term's first commit. Its receipts may still be in transit."""
         self._placement_config = term.config
         self._discards_announced_at = 0.0
         self._reachability = Reachability()
@@ -65,6 +65,7 @@ class Collector:
         head = term.run.head
         term.attempt_id = None
         if head.round >= self._first_round:
+            self._inherited_placement = None
             digests = {worker: member.header.schedule_digest for worker, member in self.state.contributions.items()}
             self._outvoted_workers = find_outvoted_workers(digests, term.config)
         self.state = RoundState(
@@ -81,7 +82,7 @@ class Collector:
 
     async def start_placing(self) -> None:
         """Places the first round's slices, once the aggregators have had time to answer."""
-        await self.changed.wait_until(self.links.is_complete, LINK_TIMEOUT_SECONDS)
+        self._inherited_placement = await self.links.wait_for_first_reports()
         self._is_placing = True
         # The connections of a lost site's workers stay open for seconds, and would delay this round until its deadline.
         self.fleet.missing |= find_lost_workers(self._term.config, self.links.lost_hosts)
@@ -163,12 +164,13 @@ class Collector:
         self.state.config = self._placement_config = term.config
         if self._is_placing:
             has_cut_link = self._exclusions.has_cut_link and create_rule(term.config.algorithm).is_coordinate_wise
+            # Before the first upload slices may move, so that an aggregator that has just started takes its share.
+            has_uploads = self.state.has_receipts and self.state.placement.sites
             placement = place_slices(
                 term.config,
                 term.run.slicing,
                 self.links.live,
-                # Before the first upload slices may move, so that an aggregator that has just started takes its share.
-                previous=self.state.placement if self.state.has_receipts else None,
+                previous=self.state.placement if has_uploads else self._inherited_placement,
                 owner_site=term.service.spec.site if self.exchange.is_pinned or has_cut_link else None,
                 slow_sites=self.exchange.slow_sites,
                 exclusions=self._exclusions,
@@ -213,6 +215,7 @@ class Collector:
         previous, self._exclusions = self._exclusions, self._reachability.find_exclusions(self._term.config, workers)
         if self._exclusions.owners - previous.owners or (self._exclusions.has_cut_link and not previous.has_cut_link):
             self.state.placement = msgspec.structs.replace(self.state.placement, owners=[])
+            self._inherited_placement = None
         if self._exclusions != previous:
             self.update_placement()
 

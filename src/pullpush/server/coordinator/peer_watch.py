@@ -28,6 +28,8 @@ class PeerWatch:
         self.suspects: set[str] = set()
         self.lost_hosts: dict[str, set[str]] = {}
         """By suspect: its host if that is lost or frozen, and with a lost one the lost aggregator hosts of its site."""
+        self.silent_aggregators: dict[str, set[str]] = {}
+        """By suspect: the aggregators of its site that have answered no ping while its reply was overdue."""
         self.changed = Signal()
         self._peer_suspects: dict[str, set[str]] = {}
 
@@ -75,18 +77,21 @@ class PeerWatch:
         raise UnavailableError(f"the host of {name} does not answer")
 
     async def _detect_frozen_host(self, name: str, lease_seconds: float) -> set[str]:
-        """Adds the host of `name` to `lost_hosts` if its aggregators answer no ping either. Never returns.
+        """Pings the aggregators in the site of `name`, and adds the hosts on which none answers to `lost_hosts`.
 
-        That makes no coordinator a suspect; it only saves a successor the wait for those aggregators.
+        That makes no coordinator a suspect; it only saves a successor the wait for those aggregators. Never returns.
         """
         await asyncio.sleep(_REPLY_DUE_SECONDS)
         config = self._transport.config
         peer, own = config.servers.get(name), config.servers.get(self._name)
-        if peer and own and peer.host != own.host:
-            names = [spec.name for spec in config.get_servers("aggregator") if spec.host == peer.host]
+        if peer and own:
+            hosts = {spec.name: spec.host for spec in config.get_servers("aggregator") if spec.site == peer.site}
             timeout_seconds = lease_seconds - 2 * _REPLY_DUE_SECONDS
-            if names and await find_unreachable_servers(self._transport, names, timeout_seconds) == set(names):
-                self.lost_hosts[name] = {peer.host}
+            silent_names = await find_unreachable_servers(self._transport, list(hosts), timeout_seconds)
+            self.silent_aggregators[name] = silent_names
+            live_hosts = {own.host, *(hosts[other] for other in hosts.keys() - silent_names)}
+            if peer.host in (frozen_hosts := set(hosts.values()) - live_hosts):
+                self.lost_hosts[name] = frozen_hosts
         return await asyncio.Future()
 
     async def _probe_peer(self, name: str) -> None:
@@ -100,6 +105,7 @@ class PeerWatch:
                         self._detect_frozen_host(name, lease_seconds),
                     )
                 self.lost_hosts.pop(name, None)
+                self.silent_aggregators.pop(name, None)
                 self.suspects.discard(name)
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self._peer_suspects.pop(name, None)

@@ -69,6 +69,7 @@ class ServerWatch:
         self._change_lock = asyncio.Lock()
         self._stalled_round: int | None = None
         collector.links.lost_hosts = set().union(*eligibility.watch.lost_hosts.values())
+        collector.links.suspects = set().union(*eligibility.watch.silent_aggregators.values())
         self._apply_findings()
 
     async def run(self) -> None:
