@@ -86,11 +86,35 @@ def test_missing_counter_is_not_that_of_the_scripts_trial_batch(tmp_path):
     assert fit_content(tmp_path, state, model).tensors["1.num_batches_tracked"] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-1125: nothing says which tables have one row per class")
-def test_inner_table_of_another_length_is_refused(tmp_path):
-    stored, model = (nn.Sequential(nn.Embedding(row_count, 4), nn.Linear(4, 6)) for row_count in (16, 8))
-    with pytest.raises(ConfigError):
+@pytest.mark.parametrize(
+    "create_layers",
+    [
+        lambda row_count: [nn.Embedding(row_count, 4), nn.Linear(4, 6)],
+        lambda row_count: [nn.Embedding(24 - row_count, 4), nn.Linear(4, 6)],
+        lambda row_count: [nn.Embedding(row_count, 4), nn.Linear(4, 30 - row_count)],
+        lambda row_count: [nn.Linear(4, 6), nn.Embedding(row_count, 4)],
+    ],
+    ids=["shorter", "longer", "with other classes", "registered last"],
+)
+def test_inner_table_of_another_length_is_refused(tmp_path, create_layers):
+    """WRONG-1125"""
+    stored, model = (nn.Sequential(*create_layers(row_count)) for row_count in (16, 8))
+    with pytest.raises(ConfigError, match=r"has (16|8) rows where the model has parameter '[01]\.weight'"):
         fit_content(tmp_path, stored.state_dict(), model)
+
+
+@pytest.mark.parametrize(
+    "create_layers",
+    [
+        lambda class_count: [nn.Embedding(class_count, 4), nn.Linear(4, class_count, bias=False)],
+        lambda class_count: [nn.Linear(4, class_count), nn.Conv1d(4, 4 * class_count, 1), nn.Linear(4, 4)],
+    ],
+    ids=["vocabulary", "detector"],
+)
+def test_several_layers_may_have_rows_for_new_classes(tmp_path, create_layers):
+    stored, model = (nn.Sequential(*create_layers(class_count)) for class_count in (6, 8))
+    tensors = fit_content(tmp_path, stored.state_dict(), model).tensors
+    np.testing.assert_equal(tensors["0.weight"][:6], stored[0].weight.detach().numpy())
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from pullpush.errors import ConfigError
 from pullpush.launcher.checkpoint import Checkpoint
 from pullpush.protocol.layout import Array, TensorSpec, remove_compile_prefixes
 from pullpush.storage.model_file import conform_tensors
@@ -37,6 +38,7 @@ def fit_checkpoint(checkpoint: Checkpoint, specs: Sequence[TensorSpec], defaults
     owners = [spec for spec in specs if spec.tied_to is None]
     loaded_count = sum(spec.size for spec in owners)
     fills = _plan_fills(values, specs) if defaults else {}
+    stored_row_counts = {spec: len(values[spec.name]) for spec in fills if spec.name in values}
     for spec, row_count in fills.items():
         default = defaults[spec.name]
         if row_count:
@@ -55,13 +57,40 @@ def fit_checkpoint(checkpoint: Checkpoint, specs: Sequence[TensorSpec], defaults
             loaded_count -= default[row_count:].size if row_count else spec.size
         notes.append(f"{spec.name} {list(spec.shape)}: {origin}")
     tensors = conform_tensors(values, specs, checkpoint.source)
+    if table := _find_inner_table(stored_row_counts, specs):
+        raise ConfigError(
+            f"{checkpoint.source} has {stored_row_counts[table]} rows where the model has {table}, and "
+            "no output layer shows that these rows are classes; if the change is intended, load and adapt the weights "
+            "in the script before creating the Worker, and omit --initial-model"
+        )
     heading = f"Loaded {loaded_count:,} of {sum(spec.size for spec in owners):,} values from {checkpoint.source}"
     return WarmStart(tensors, "\n  ".join([heading, *notes]))
 
 
+def _find_inner_table(stored_row_counts: Mapping[TensorSpec, int], specs: Sequence[TensorSpec]) -> TensorSpec | None:
+    """Returns a resized tensor whose change of rows is not that of an output layer, or None.
+
+    A resized weight and bias form an output layer, since a consumer's second dimension would have changed too. A table
+    has no bias, so a last layer without one counts only if it grows, which discards no value.
+    """
+    changes = {spec.name: (row_count, spec.shape[0]) for spec, row_count in stored_row_counts.items()}
+    class_changes = {
+        change
+        for spec in stored_row_counts
+        if len(spec.shape) > 1 and (change := changes.get(spec.name.removesuffix("weight") + "bias"))
+    }
+    if (change := changes.get(_get_last_parameter_name(specs))) and change[0] < change[1]:
+        class_changes.add(change)
+    return next((spec for spec in stored_row_counts if changes[spec.name] not in class_changes), None)
+
+
+def _get_last_parameter_name(specs: Sequence[TensorSpec]) -> str:
+    return [spec.name for spec in specs if spec.kind == "parameter"][-1]
+
+
 def _plan_fills(values: Mapping[str, Array], specs: Sequence[TensorSpec]) -> dict[TensorSpec, int]:
     """Returns the tensors that the script completes, and the number of their rows that the file gives."""
-    output_layer = [spec.name for spec in specs if spec.kind == "parameter"][-1].rpartition(".")[0]
+    output_layer = _get_last_parameter_name(specs).rpartition(".")[0]
     stored_owners = {spec.tied_to or spec.name for spec in specs if spec.name in values}
     fills = {}
     for spec in specs:
