@@ -10,9 +10,17 @@ BinaryConnect's loop keeps the real weights in `parameter.org`, and copies them 
 The worker cannot reach the script's copy, so it refuses the loop. It samples every parameter at a round's end, at the next round's start, and before that round's first step. If a tensor is then back at exactly its local values, the error names it.
 That is at the first step of round 2, since round 1 replaces no weights. Values that did not change in the last round are ignored, because a mask or a clamp restores those too.
 
-Sampling only the last large tensor would miss the usual loop, which leaves the last layer alone. A loop that also leaves the binary weights in the parameter after each step is not found by this check.
+Sampling only the last large tensor would miss the usual loop, which leaves the last layer alone.
 
 The three samples take 5 ms a round for 161 tensors (CPU time, measured on one machine), and a step tests one flag.
+
+## A loop that leaves the binary weights in the parameter
+
+The samples at a round's end then hold no master weights, so the first fix missed this loop. Any copy that outlives its batch also outlives a commit. The worker therefore samples the parameters after a first step, after its batch, and before
+the next batch's steps. If the loop has changed at least eight distinct values after the step, and most of the changed values are then back exactly, it is refused. That is in step 2 of round 1.
+
+The three further samples are taken in a process's first round. A later round takes them only if the loop has changed a parameter before its first step, which finds a loop that binarizes from a later epoch on. A step tests three more flags.
+`test_master_weights_that_leave_binary_weights_in_the_parameter_are_refused` shows both.
 
 ## A transposed tie
 

@@ -4,6 +4,21 @@
 
 **Cause.** The output layer shares one second moment, which the regression row dominates, so the other rows' steps shrink by the ratio of the gradients.
 
-**Open, with no attempt yet.** Keeping a row that is far above the median out of the mean is the obvious fix. But a worker's few present classes are such rows too, and they are why [the average exists](../adam.md). Any change needs the accuracy runs with skewed labels.
+| Option | Verdict |
+|---|---|
+| Keep a row that is far above the median out of the mean, or limit how far a row is raised | Not built. A worker's few present classes are such rows too, and they are why [the average exists](../adam.md). |
+| Keep out a row whose bias has a gradient above 1, which no logit of a mean loss has | Not built. It takes the average from every classifier with a summed or weighted loss. |
+| **Find the rows whose gradients sum to zero** | Chosen: 83.0%, against 83.4% in plain PyTorch (measured on one machine, one run). |
 
-**Test.** The expected failure `test_logits_keep_their_step_beside_an_unnormalized_regression_output` in `tests/pytorch/test_second_moment.py`.
+**Fix.** The gradients of a softmax's logits sum to zero, whatever the labels and the loss's scale. Once a round, the worker sorts the rows by their second moment, and finds the shortest prefix with a zero sum.
+Those rows share a mean, and each other row gets its own. If all rows sum to zero, or no prefix does, nothing changes, so classifiers train bit for bit as before.
+
+It tests the first moment, which still has a loss that this batch masks, and then the gradient, which lacks Adam's weight decay.
+
+**What failed.** The first version counted rows without a gradient as a part of the softmax. If the first batch masked the regression loss, the layer was averaged whole for a round, and the logits' second moment of 2,144 would have needed thousands of steps to decay.
+
+**Cost.** Once a round, a product of the layer's first moment with 16 columns, and one wait for the device. A step costs the same unless the layer is divided.
+
+**What stays open.** Sigmoid outputs or a small regression target beside a large one still share its second moment. Their gradients obey no identity, and look like those of absent and present labels of a multi-label classifier.
+
+**Tests.** In tests/pytorch/test_second_moment.py, `test_softmax_shares_no_second_moment_with_regression_outputs`, and the expected failure `test_logits_keep_their_step_beside_an_unnormalized_regression_output`, whose small rows are no softmax.

@@ -2,6 +2,7 @@ import pytest
 import torch
 from torch import nn
 
+from pullpush.worker.torch.logit_rows import LogitRows
 from pullpush.worker.torch.second_moment import average_second_moments, select_averaged_parameters
 
 
@@ -89,7 +90,7 @@ def test_normalized_first_moment_of_adopt_does_not_raise_its_second_moment():
     assert second_moment.tolist() == pytest.approx([2e-6, 2e-6])
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-1106: one output with large gradients sets the step of all")
+@pytest.mark.xfail(strict=True, reason="WRONG-1106: only a softmax is told apart from outputs with large gradients")
 def test_logits_keep_their_step_beside_an_unnormalized_regression_output():
     weight = nn.Parameter(torch.zeros(9, 4))
     optimizer = torch.optim.Adam([weight], lr=1)
@@ -97,5 +98,47 @@ def test_logits_keep_their_step_beside_an_unnormalized_regression_output():
         previous = weight.detach().clone()
         weight.grad = torch.tensor([1.0] * 8 + [1000]).outer(torch.ones(4))
         optimizer.step()
-        average_second_moments(optimizer, {weight}, step_index)
+        average_second_moments(optimizer, {weight}, step_index, logit_rows=LogitRows([weight]))
     assert (previous - weight.detach())[0, 0] > 0.3
+
+
+def train_output_layer(layer, compute_loss, **options):
+    """Returns the second moments of the weight's rows and of the bias, after three short rounds."""
+    optimizer = torch.optim.Adam(layer.parameters(), **options)
+    for _ in range(3):
+        logit_rows = LogitRows(list(layer.parameters()))
+        for step_index in range(33):
+            optimizer.zero_grad()
+            with torch.autocast("cpu", torch.bfloat16):
+                outputs = layer(torch.rand(16, 12, 1) if isinstance(layer, nn.Conv1d) else torch.rand(16, 12))
+            compute_loss(outputs.flatten(1).float(), step_index).backward()
+            optimizer.step()
+            average_second_moments(optimizer, set(layer.parameters()), step_index, logit_rows=logit_rows)
+    return [optimizer.state[parameter]["exp_avg_sq"].view(9, -1).mean(1) for parameter in layer.parameters()]
+
+
+@pytest.mark.parametrize("variant", ["plain", "convolution", "weight decay", "masked"])
+def test_softmax_shares_no_second_moment_with_regression_outputs(variant):
+    """WRONG-1106. Rows 2 to 8 are logits, and the shard has two of their classes."""
+    torch.manual_seed(0)
+
+    def compute_loss(outputs, step_index):
+        is_masked = variant == "masked" and step_index == 0
+        regression_loss = nn.functional.mse_loss(outputs[:, :2], torch.tensor([40.0, 900]).expand(16, 2))
+        return nn.functional.cross_entropy(outputs[:, 2:], torch.randint(2, (16,))) + regression_loss * (not is_masked)
+
+    layer = nn.Conv1d(12, 9, 1) if variant == "convolution" else nn.Linear(12, 9)
+    for moments in train_output_layer(layer, compute_loss, weight_decay=0.1 * (variant == "weight decay")):
+        assert moments[2:].max() < 1.5 * moments[2:].min()
+        assert 1000 * moments[2] < moments[0] < moments[1] / 100
+
+
+@pytest.mark.parametrize("criterion", [nn.CrossEntropyLoss(), nn.BCEWithLogitsLoss()], ids=str)
+def test_absent_classes_share_the_second_moment_of_present_ones(criterion):
+    torch.manual_seed(0)
+
+    def compute_loss(outputs, _):
+        return criterion(outputs - 5 * (torch.arange(9) >= 2), torch.eye(9)[torch.randint(2, (16,))])
+
+    for moments in train_output_layer(nn.Linear(12, 9), compute_loss):
+        assert moments.max() < 1.5 * moments.min()

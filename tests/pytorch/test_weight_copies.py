@@ -227,3 +227,26 @@ def test_master_weights_that_are_restored_before_the_step_are_refused(tmp_path, 
             optimizer.step()
             master.copy_(weight.data)
             assert is_refreshed or worker.round.number == 1
+
+
+@pytest.mark.parametrize("first_round", [1, 2])
+def test_master_weights_that_leave_binary_weights_in_the_parameter_are_refused(tmp_path, first_round):
+    """WRONG-1062"""
+    model = create_classifier()
+    weight, master = model[0].weight, None
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
+    with (
+        start_cluster(tmp_path, model, rounds=4, local_steps=5) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0) as worker,
+        pytest.raises(ConfigError, match=r"set parameter '0\.weight' back to a copy from an earlier batch"),
+    ):
+        for inputs, labels in worker.iterate(create_batches(0)):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(inputs), labels).backward()
+            if master is not None:
+                weight.data.copy_(master)
+            optimizer.step()
+            if worker.round.number >= first_round:
+                master = weight.data.clamp(-1, 1)
+                weight.data.copy_(master.sign())
+            assert worker.round.number <= 2 * first_round - 1

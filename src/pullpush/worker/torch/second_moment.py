@@ -13,6 +13,7 @@ import torch
 from torch import nn
 
 from pullpush.algorithm.settings import SecondMoment
+from pullpush.worker.torch.logit_rows import LogitRows
 
 _MAX_ELEMENTWISE_FRACTION = 0.032
 """The fraction of a second moment that may come from an element's own gradients before it is averaged again."""
@@ -28,17 +29,17 @@ def get_averaging_interval(decay: float) -> int:
 
 
 def select_averaged_parameters(model: nn.Module, second_moment: SecondMoment) -> set[torch.Tensor]:
-    """Returns the parameters that get one second moment each.
-
-    The output layer is taken to be the last parameter with two or more dimensions, and those that follow it.
-    """
+    """Returns the parameters that get one second moment each."""
     if second_moment == "element":
         return set()
+    return set(model.parameters() if second_moment in ("feature", "tensor") else list_output_parameters(model))
+
+
+def list_output_parameters(model: nn.Module) -> list[nn.Parameter]:
+    """Returns the last parameter with two or more dimensions, and those that follow it."""
     parameters = list(model.parameters())
-    if second_moment in ("feature", "tensor"):
-        return set(parameters)
     weight_indices = [index for index, parameter in enumerate(parameters) if parameter.dim() > 1]
-    return set(parameters[max(weight_indices, default=0) :])
+    return parameters[max(weight_indices, default=0) :]
 
 
 def find_linear_weight(model: nn.Module) -> torch.Tensor | None:
@@ -72,21 +73,31 @@ def average_second_moments(
     step_index: int,
     linear_weight: torch.Tensor | None = None,
     feature_axes: Mapping[torch.Tensor, int] | None = None,
+    logit_rows: LogitRows | None = None,
 ) -> None:
     """Replaces the second moment of each of `parameters` by its mean, if due after step `step_index` of a round.
 
     A rare input feature of `linear_weight` gets its own mean, or the frequent features would set its step. If any other
-    weight in `feature_axes` has a rare feature, each of its features gets its own mean.
+    weight in `feature_axes` has a rare feature, each of its features gets its own mean. Only `logit_rows`
+    share a mean in their layer, and each of its other rows gets its own.
     """
     # ADOPT clips its own steps, and its first moment is not in units of the gradient.
     is_adopt = any(base.__name__.lower() == "adopt" for base in type(optimizer).__mro__)
     for group in optimizer.param_groups:
         if "betas" not in group or step_index % get_averaging_interval(float(group["betas"][1])) != 0:
             continue
+        if parameters and logit_rows and logit_rows.is_pending:
+            logit_rows.find_indices(optimizer)
         for parameter in parameters.intersection(group["params"]):
             state = optimizer.state.get(parameter, {})
             if (second_moment := state.get("exp_avg_sq")) is not None:
-                _average_moment(second_moment, parameter is linear_weight, (feature_axes or {}).get(parameter))
+                indices = logit_rows.indices.get(parameter) if logit_rows else None
+                shared = second_moment if indices is None else second_moment[indices]
+                _average_moment(shared, parameter is linear_weight, (feature_axes or {}).get(parameter))
+                if indices is not None:
+                    if second_moment.dim() > 1:
+                        second_moment.copy_(second_moment.mean(tuple(range(1, second_moment.dim())), keepdim=True))
+                    second_moment[indices] = shared
                 if not is_adopt:
                     _bound_step(state, *map(float, group["betas"][:2]))
 

@@ -13,6 +13,7 @@ from pullpush.errors import ConfigError
 from pullpush.worker.round_arrays import RoundArrays
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.drift_correction import DriftCorrection
+from pullpush.worker.torch.logit_rows import LogitRows
 from pullpush.worker.torch.master_weights import MasterWeightDetector
 from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
@@ -22,6 +23,7 @@ from pullpush.worker.torch.second_moment import (
     average_second_moments,
     find_feature_axes,
     find_linear_weight,
+    list_output_parameters,
     select_averaged_parameters,
 )
 from pullpush.worker.torch.tensors import get_tensors
@@ -85,6 +87,7 @@ class StepHooks:
             parameters=select_averaged_parameters(self._model, self._arrays.algorithm.second_moment),
             linear_weight=find_linear_weight(self._model),
             feature_axes=find_feature_axes(self._model, self._arrays.algorithm.second_moment),
+            logit_rows=LogitRows(list_output_parameters(self._model)),
         )
 
     def check_weights(self) -> None:
@@ -95,6 +98,8 @@ class StepHooks:
     def take_batch_step_count(self) -> int:
         """Call after a batch with a step. Returns its number of steps."""
         self.write_back_detector.record_batch()
+        if self._master_weights.is_tracing:
+            self._master_weights.record_batch()
         count, self._batch_step_count = self._batch_step_count, 0
         return count
 
@@ -165,6 +170,8 @@ class StepHooks:
         return (arguments[0], compute_loss, *arguments[2:]), options
 
     def _transform_gradients(self, index: int) -> None:
+        if self._master_weights.is_tracing:
+            self._master_weights.check_step()
         if self._master_weights.is_waiting:
             self._master_weights.check_first_step()
         self._batch_norm.begin_step(index)
@@ -184,4 +191,6 @@ class StepHooks:
             if index == 0:
                 self.step_count += 1
                 self._batch_step_count += 1
+            if self._master_weights.is_tracing:
+                self._master_weights.record_step()
             self.write_back_detector.record_weights()
