@@ -184,6 +184,54 @@ In the first run of 256, one machine's workers had not exited 45 s after the fin
 The earlier figures omit `input_shape`, and nobody has traced the interval from the seal to the commit, which is the largest item. One machine has neither the latency nor the separate links that this interval probably waits for.
 Which stages make up that interval in release 0.7.0, with `input_shape`? The smallest fleet is again 256 workers, four to a machine, with 32 servers and eight auditors.
 
+## Release 0.7.0, with `input_shape`
+
+One run of five measured rounds at 9d8ada15, with four workers to a machine. The leader was in the site whose round trips are 30, 45 and 65 ms. The limit is still 1.0 s, since the preconditioner's factors need not be computed while the worker idles.
+The mean idle time is **4.1 s** (3.8 to 5.2 by round), a round takes 16.2 s, the utilization is 70%, and 6,620 steps are committed per second.
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 0.44 | 0.65 |  |  |  |  |  |
+| Update encoded | 0.10 | 0.55 | 0.77 | 0.05 | 0.01 | 0.00 | 0.03 | 0.01 |
+| Upload acknowledged | 0.44 | 0.86 | 1.13 | 0.10 | 0.02 | 0.02 | 0.08 | 0.07 |
+| Seal announced | 1.21 | 1.23 | 1.25 | 0.18 | 0.05 | 0.04 | 0.09 | 0.49 |
+| Commit announced | 2.29 | 2.31 | 2.33 | 0.06 | 0.10 | 0.00 | 0.46 | 0.40 |
+| Model verified | 2.40 | 2.48 | 2.73 | 0.10 | 0.00 | 0.00 | 0.00 | 0.02 |
+| Next step | 3.92 | 4.53 | 6.56 | 1.69 | 0.06 | 0.00 | 0.00 | 0.05 |
+| All phases |  |  |  | 2.19 | 0.25 | 0.07 | 0.66 | 1.05 |
+
+| Request, s | Median | p99 |
+|---|--:|--:|
+| Upload of a slice | 0.03 | 0.60 |
+| Download of a slice | 0.09 | 0.66 |
+| A state for an auditor | 3.4 | 5.5 |
+
+`benchmarks.server_trace` gives the stages after the seal. The trace of the leader's own host was lost, so its rows come from the round's timings, and the seal's time from the workers of its site.
+
+| Seconds after the seal | First end | 50% | 90% | last | Limit |
+|---|--:|--:|--:|--:|--:|
+| The leader has weighed | | 0.11 | | | 0.03 |
+| An aggregator has its plan | 0.12 | 0.15 | | | 0.06 |
+| A segment is summed | 0.12 | 0.17 | 0.21 | 0.28 | 0.09 |
+| An owner has a site's sum | 0.15 | 0.23 | 0.33 | 0.53 | 0.16 |
+| An owner has combined a segment of the buffers | 0.36 | 0.48 | 0.53 | 0.53 | 0.17 |
+| An aggregator has its slice of the aggregate | 0.29 | 0.43 | 0.59 | 0.78 | 0.22 |
+| A replica has the rule's state | 0.40 | 0.58 | 0.71 | 0.73 | |
+| A replica has the aggregate | 0.58 | 0.63 | 0.68 | 0.69 | 0.24 |
+| It has written it, with fsync | 0.61 | 0.66 | 0.71 | 0.72 | |
+| It has hashed the next model | 0.71 | 0.75 | 0.79 | 0.79 | 0.28 |
+| It has stored the record | 0.89 | 0.90 | 0.91 | 0.91 | 0.36 |
+| The workers of the leader's site know of the commit | | 1.02 | | | 0.42 |
+
+**Why the last were last.**
+
+- The last tenth to begin the next round computed the preconditioner's factors for 2.9 s in place of 1.7, on slower machines.
+- The last tenth to deliver stopped 0.3 s later and then uploaded for 0.61 s in place of 0.25. Two thirds of them were in the leader's site, one of whose aggregators shares the leader's host.
+- The last aggregators got their slice 0.3 s after its owner had it. That is the time of the owner's 64 downloads: a copy for another site is one flow among 65 on the owner's link. The workers wait 40 ms from the first segment, which is too short whenever one site's sum is late.
+- The buffers are last of all, since each site sends 16 rows of them, three times the bytes of a slice, over a link that already serves downloads.
+
+The disk takes 22 ms, so my guess that fsync was a large part of this interval was wrong. The order of work is the preconditioner (1.5 s), the wait for the seal (0.8 s over its limit), the order of transfers on an owner's link (0.35 s), and then weighing and hashing (0.15 s).
+
 ## What stands in the way
 
 The round is 2.5 to 3.3 times its limit, against an aim of 2. The workers' cores are idle for two thirds of that time, so the coordination is what remains.
