@@ -45,6 +45,5 @@ Passing a refusal through the aggregators' caches would need three processes to 
 
 ## Limits
 
-- A replica that returns with an old disk and a damaged file that the others have deleted cannot rebuild its head. It names the archive, and waits for the operator. Servers never read the archive, since they lack its credentials.
 - A joiner or an empty replica must download a snapshot within the kept rounds. On a link that slow, raise `--keep-rounds`.
 - A round that the archive loses after its deletion is gone. [The follower and `wait` report it](bugs/loss-1014-lost-round-is-not-reported.md).

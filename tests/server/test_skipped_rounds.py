@@ -13,10 +13,12 @@ from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.membership_changes import check_absent_copies, check_round_copies, plan_replica_change
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.retention import Retention
 from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds, read_round_copies
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.service import Replica
 from pullpush.storage.model_state import Slicing
+from pullpush.storage.retention import apply_retention
 from pullpush.storage.store import Store
 from tests.inspection.histories import fork_history, read_files, read_records, truncate_history
 from tests.server.test_file_revisions import REPLICAS, apply_files, config, edit_servers, move_sites, start_run
@@ -249,3 +251,22 @@ def test_background_copy_waits_until_the_replica_has_the_leaders_round(tmp_path)
     with LocalCluster.create(tmp_path, RunSettings(rounds=6), worker_count=1) as cluster:
         copy_run(cluster.config.get_data_directory("replica-0"), 5)
         assert asyncio.run(copy_while_behind(cluster.config)) == [(1, 6)]
+
+
+@pytest.mark.parametrize("pattern", ["*2.*.aggregate", "*0.*.snapshot0"])
+def test_replica_skips_if_its_peers_lack_a_file_that_its_head_needs(tmp_path, pattern):
+    """HANG-1003. The peers never delete round 0, so its snapshot is repaired instead."""
+    store, peer = copy_run(tmp_path / "replica", 2), copy_run(tmp_path / "peer")
+    apply_retention(peer, Retention(RECORDS[4].commit.id, "archive", ((1, 3),)))
+    next(store.rounds_directory.glob("*1.*.aggregate")).write_bytes(b"damaged")
+    next(store.rounds_directory.glob(pattern)).unlink()
+
+    async def catch_up(peer_round):
+        chain = Chain(store, Peers([peer]))
+        await chain.load(lambda: asyncio.sleep(0, peer_round))
+        await chain.advance_head(RECORDS[6])
+        return chain.head, (await load_chain(store)).head
+
+    with pytest.raises(UnavailableError):  # Without a later snapshot, the replica could be current and has no model.
+        asyncio.run(catch_up(4))
+    assert asyncio.run(catch_up(6)) == (RECORDS[6], RECORDS[6])

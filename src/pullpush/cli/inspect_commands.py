@@ -3,6 +3,7 @@
 import contextlib
 import re
 import sys
+from collections import deque
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
@@ -58,7 +59,7 @@ def log(
     from pullpush.inspection.summary import describe_record
 
     with _open_run(run) as (client, _):
-        for record in client.follow_commits(first) if follow else client.get_committed_records(first):
+        for record in client.follow_commits(first) if follow else client.iterate_committed_records(first):
             print_result(as_json, describe_record(record), _format_record(record))
 
 
@@ -116,9 +117,10 @@ def verify(
     with _open_run(run) as (client, _):
         total = client.get_manifest().settings.get("run.rounds", 0) + 1
         is_quiet = not console.is_terminal
-        *_, record = track(
+        records = track(
             client.verify(last_round), "Verifying", total, console=console, transient=True, disable=is_quiet
         )
+        (record,) = deque(records, maxlen=1)
         source, archive = client.find_external_source(), client.get_used_archive()
     fields = {"source": source} if source else {}
     location = "on the servers" if source == "servers" else f"in {source}"

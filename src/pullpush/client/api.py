@@ -13,10 +13,10 @@ from pullpush.client.archiver import Archiver, open_destination
 from pullpush.client.copies import check_copies
 from pullpush.client.evaluations import publish_evaluation_lines, read_evaluation_lines
 from pullpush.client.local_copy import (
+    check_stored_records,
     find_external_source,
     find_last_majority_round,
     list_local_stores,
-    select_stored_records,
 )
 from pullpush.client.membership import change_membership, read_membership
 from pullpush.client.model_loader import ModelLoader
@@ -113,6 +113,10 @@ class Client:
         """Returns the records from `first` to `find_last_committed`, and logs a warning if there may be later ones."""
         return self._reader.get_committed_records(first)
 
+    def iterate_committed_records(self, first: int = 0) -> Iterator[Record]:
+        """Like `get_committed_records`, with memory that does not grow with the records."""
+        return self._reader.iterate_records(first, self._reader.find_last_committed_round())
+
     def get_manifest(self) -> Manifest:
         """Returns the manifest of round 0, which fixes the run's tensors and settings."""
         manifest = self.get_records(0, 0)[0].manifest
@@ -159,8 +163,8 @@ class Client:
         location = parse_location(path)
         last = self._load_round(last_round)
         # Round 0 is untrained, and the models before a calibration round have another scale.
-        records = self.get_records(0, last.round)
-        rebased = [record.round for record in records if record.commit.rebased_layers is not None]
+        commits = self._reader.get_commits(last.round)
+        rebased = [commit.round for commit in commits if commit.rebased_layers is not None]
         if not 1 <= round_count <= (limit := last.round - max(rebased, default=0)):
             raise ConfigError(f"an average up to round {last.round} can have 1 to {limit} rounds, not {round_count}")
         rounds = range(last.round + 1 - round_count, last.round + 1)
@@ -222,20 +226,25 @@ class Client:
         """
         from pullpush.storage.verification import verify_rounds
 
-        records = self._reader.get_committed_records()
-        if stores := list_local_stores(self._reader):
-            records = select_stored_records(stores, records)
+        reader = self._reader
+        end_round = reader.find_last_committed_round()
+        if stores := list_local_stores(reader):
+            end_round = min(end_round, max(0, *(store.find_last_round() for store in stores)))
+            check_stored_records(stores, reader.iterate_records(0, end_round))
             if self.config and self.config.is_single_host:
-                records = records[: find_last_majority_round(stores) + 1]
+                end_round = min(end_round, find_last_majority_round(stores))
         slicing = self._models.get_state().slicing
-        run_read, deleted = self._reader.run_read, self._reader.deleted
-        yield from verify_rounds(run_read, slicing, records, stores, is_archive=not self.config, deleted=deleted)
-        if last_round is not None and last_round != records[-1].round:
-            raise (IntegrityError if last_round > records[-1].round else ConfigError)(
-                f"the rounds of {self._reader.location} end at round {records[-1].round}, expected {last_round}"
+        commits, records = reader.get_commits(end_round), reader.iterate_records(0, end_round)
+        yield from verify_rounds(
+            reader.run_read, slicing, commits, records, stores, is_archive=not self.config, deleted=reader.deleted
+        )
+        if last_round is not None and last_round != end_round:
+            raise (IntegrityError if last_round > end_round else ConfigError)(
+                f"the rounds of {reader.location} end at round {end_round}, expected {last_round}"
             )
         if not self.config:
-            (check_archive_end if last_round is None else declare_archive_end)(self._reader.stores[0], records[-1])
+            (last_record,) = self.get_records(end_round, end_round)
+            (check_archive_end if last_round is None else declare_archive_end)(reader.stores[0], last_record)
             check_archived_cluster_file(self._reader.stores[0])
             check_archived_evaluations(self._reader.stores[0])
         else:

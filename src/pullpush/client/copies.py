@@ -58,15 +58,15 @@ def _check_archived_rounds(reader: RunReader, slicing: Slicing, retention: Reten
     """Raises IntegrityError if the archive lacks a deleted round. Only logs an archive that this host cannot read."""
     if not (rounds := retention.list_rounds()):
         return
-    records = reader.get_records(0, max(rounds))
+    commits, (first_record,) = reader.get_commits(max(rounds)), reader.get_records(0, 0)
     try:
         with contextlib.ExitStack() as stack:
             store = open_archive(retention.archive)
             if isinstance(store, RemoteStore):
                 stack.callback(store.close)
-            if store.find_record(0) not in (None, records[0]):
+            if store.find_record(0) not in (None, first_record):
                 raise ConfigError("it holds another run")
-            lost_rounds = store.find_truncated_rounds(slicing, [records[number].commit for number in rounds])
+            lost_rounds = store.find_truncated_rounds(slicing, [commits[number] for number in rounds])
     except (ConfigError, UnavailableError, OSError) as error:
         _logger.warning("The archive %s, which has the deleted rounds, is not checked: %s", retention.archive, error)
         return

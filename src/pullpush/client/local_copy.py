@@ -7,7 +7,7 @@ round until the run resumes.
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from pullpush.client.reader import RunReader
 from pullpush.errors import IntegrityError
@@ -43,15 +43,12 @@ def find_external_source(reader: RunReader) -> str | None:
     return os.path.commonpath(external) if external else None
 
 
-def select_stored_records(stores: Sequence[Store], records: Sequence[Record]) -> list[Record]:
-    """Returns `records` up to the last round of `stores`. Raises IntegrityError if no store has one of those intact."""
-    last_round = max(0, *(store.find_last_round() for store in stores))
-    stored_records = list(records[: last_round + 1])
-    for record in stored_records:
+def check_stored_records(stores: Sequence[Store], records: Iterable[Record]) -> None:
+    """Raises IntegrityError if none of `stores` has one of `records` intact."""
+    for record in records:
         if not any(store.find_record(record.round) == record for store in stores):
             directories = ", ".join(store.location for store in stores)
             raise IntegrityError(f"the committed record of round {record.round} is missing or damaged in {directories}")
-    return stored_records
 
 
 def find_last_majority_round(stores: Sequence[Store]) -> int:

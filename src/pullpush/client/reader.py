@@ -5,13 +5,13 @@ import contextlib
 import logging
 import operator
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, NoReturn, TypeVar
 
 from pullpush.concurrency import RETRY_SECONDS, LoopThread, race, start_task
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
-from pullpush.protocol.records import Record, RoundTimings
+from pullpush.protocol.records import Commit, Record, RoundTimings
 from pullpush.protocol.retention import Retention
 from pullpush.storage.archive import check_archive_index, check_descent_from_index
 from pullpush.storage.data_origin import has_foreign_data
@@ -29,7 +29,7 @@ from pullpush.storage.remote_files import Location, RemoteLocation
 from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.retention import DeletedRounds, RetainedSource, read_retention
-from pullpush.storage.sources import NoIntactCopyError, Source
+from pullpush.storage.sources import NoIntactCopyError, Source, list_record_batches
 from pullpush.storage.store import Store
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
@@ -176,12 +176,27 @@ class RunReader:
         """Like `read_last_committed`, but blocks and retries."""
         return self.run_read(lambda _: self.read_last_committed(None), refresh=False)
 
-    def get_committed_records(self, first: int = 0) -> list[Record]:
-        """Returns the records from `first` to `find_last_committed`, and logs a warning if there may be later ones."""
+    def find_last_committed_round(self) -> int:
+        """Returns the round of `find_last_committed`, and logs a warning if there may be later ones."""
         record, head_error = self.find_last_committed()
         if head_error:
             _logger.warning("Any rounds after %d are left out: %s", record.round, head_error)
-        return self.run_read(lambda source: self.read_records(source, max(first, 0), record.round))
+        return record.round
+
+    def get_committed_records(self, first: int = 0) -> list[Record]:
+        """Returns the records from `first` to `find_last_committed_round`."""
+        return self.get_records(first, self.find_last_committed_round())
+
+    def iterate_records(self, first: int, last: int) -> Iterator[Record]:
+        """Like `get_records`, but holds one batch at a time. A record's size grows with the worker count."""
+        for bounds in list_record_batches(max(first, 0), last):
+            yield from self.get_records(*bounds)
+
+    def get_commits(self, last: int) -> list[Commit]:
+        """Returns the commits of rounds 0 to `last`."""
+        for round_number in last, 0:  # Each extends the parent chain to that round.
+            self.get_records(round_number, round_number)
+        return self._chain.list_commits(last)
 
     async def read_head(self) -> Record:
         """Returns the head. Raises UnknownHeadError if only the directories or one host of an unfinished run answer."""

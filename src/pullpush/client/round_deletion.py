@@ -68,8 +68,9 @@ class RoundDeleter:
             rounds = range(self._verified_round, last_round + 1)
             if self._store.read_records(rounds) != list(records[rounds.start : rounds.stop]):
                 raise IntegrityError(f"{self._store.location} holds other records than the run")
-            run_read, verified = self._reader.run_read, records[: rounds.stop]
-            deque(verify_rounds(run_read, slicing, verified, [self._store], is_archive=True, first=rounds.start), 0)
+            commits = [record.commit for record in records[: rounds.stop]]
+            unverified = iter(records[rounds.start : rounds.stop])
+            deque(verify_rounds(self._reader.run_read, slicing, commits, unverified, [self._store], is_archive=True), 0)
             self._verified_round = last_round
         check_pinned_paths()
         self._reader.run_coroutine(self._send_retention(retention))

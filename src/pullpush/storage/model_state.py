@@ -106,6 +106,11 @@ class Slicing:
         float_count = (1 + len(self.outer_optimizer.state_names)) * self.layout.value_count
         return 4 * float_count + sum(channel.size for channel in self.channels.values()) + self.layout.constant_size
 
+    def is_snapshot_smaller(self, round_count: int) -> bool:
+        """Returns whether a snapshot has fewer bytes than `round_count` aggregates, for a reader with the constants."""
+        aggregate_size = sum(map(self.get_aggregate_size, self.indices))
+        return self.get_snapshot_size() - self.layout.constant_size < round_count * aggregate_size
+
     def order_by_segment(self, index: int, aggregate: Bytes) -> list[Bytes]:
         """Returns views that cover a slice of an aggregate, in the order in which a candidate is sent."""
         if self.get_channel(index):

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.records import Commit, Record
-from pullpush.storage.sources import Source, check_parent
+from pullpush.storage.sources import Source, check_parent, list_record_batches
 
 
 class RecordChain:
@@ -36,11 +36,16 @@ class RecordChain:
         new_rounds = range(records[0].round, records[-1].round + 1)
         known_rounds = self._rounds or new_rounds
         gap = range(min(known_rounds.stop, new_rounds.stop), max(known_rounds.start, new_rounds.start))
-        gap_records = await source.read_records(gap[0], gap[-1]) if gap else []
-        commits = {record.round: record.commit for record in (*gap_records, *records)}
+        commits = {record.round: record.commit for record in records}
+        for first, last in list_record_batches(gap.start, gap.stop - 1):
+            commits |= {record.round: record.commit for record in await source.read_records(first, last)}
         self._check_commits(commits)
         self._commits |= commits
         self._rounds = range(min(known_rounds.start, new_rounds.start), max(known_rounds.stop, new_rounds.stop))
+
+    def list_commits(self, last_round: int) -> list[Commit]:
+        """Returns the commits of rounds 0 to `last_round`, which the chain must have."""
+        return [self._commits[round_number] for round_number in range(last_round + 1)]
 
     def has_other_attempt(self, round_number: int, attempt: str) -> bool:
         """Returns whether the chain has a commit of `round_number` that is not `attempt`."""

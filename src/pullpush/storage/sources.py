@@ -17,7 +17,8 @@ from pullpush.protocol.records import Commit, Record
 if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import ModelState, Slicing
 
-RECORD_BATCH_SIZE = 256
+RECORD_BATCH_SIZE = 64
+"""A decoded record takes 0.4 MB at 1,000 workers."""
 _READ_AHEAD_BYTES = 64 * 2**20
 _MAX_READ_AHEAD_ROUNDS = 16
 
@@ -88,6 +89,11 @@ class Source(ABC):
         for commit in commits:
             payloads = await anext(aggregates)
             await asyncio.to_thread(state.apply_aggregate, payloads, commit.outer_coefficients)
+
+
+def list_record_batches(first: int, last: int) -> list[tuple[int, int]]:
+    """Returns the first and the last round of each batch in which to read rounds `first` to `last`."""
+    return [(start, min(start + RECORD_BATCH_SIZE - 1, last)) for start in range(first, last + 1, RECORD_BATCH_SIZE)]
 
 
 def check_parent(parent: Commit, commit: Commit) -> None:

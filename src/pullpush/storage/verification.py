@@ -26,17 +26,18 @@ from pullpush.storage.store import Store
 def verify_rounds(
     run_read: ReadRunner,
     slicing: Slicing,
-    records: Sequence[Record],
+    commits: Sequence[Commit],
+    records: Iterator[Record],
     stores: Sequence[Store],
     *,
     is_archive: bool,
-    first: int = 0,
     deleted: DeletedRounds | None = None,
 ) -> Iterator[Record]:
-    """Yields each of `records`, a parent chain from round 0, once its quorum, aggregate and snapshot are checked.
+    """Yields each of `records` once its quorum, aggregate and snapshot are checked.
 
     Reads only `stores`, or the source of `run_read` if there are none. With `deleted`, the rounds that `stores` have
-    deleted come from their archive. `first` is a snapshot round, up to which an earlier call has verified `records`.
+    deleted come from their archive. `commits` is a parent chain from round 0. `records` has the same rounds, from round
+    0 or from a snapshot round up to which an earlier call has verified them.
     """
     local_source: Source | None = DirectorySource(stores) if stores else None
     if local_source and deleted:
@@ -44,7 +45,6 @@ def verify_rounds(
     # A replica's directory has an index too if it was restored from an archive.
     is_complete = is_archive and (stores[0].directory / INDEX_FILE_NAME).exists()
     state = ModelState(slicing)
-    commits = [record.commit for record in records]
     read_ahead: AsyncIterator[list[Bytes]] | None = None
 
     async def read_round(commit: Commit, source: Source) -> tuple[list[Bytes], dict[int, Bytes]]:
@@ -63,9 +63,10 @@ def verify_rounds(
         read_ahead = aggregates
         return payloads, dict(zip(indices, parts, strict=True))
 
-    run_read(lambda source: (local_source or source).load_snapshot(state, commits[first], commits[0]))
-    yield records[first]
-    for record in records[first + 1 :]:
+    first_record = next(records)
+    run_read(lambda source: (local_source or source).load_snapshot(state, first_record.commit, commits[0]))
+    yield first_record
+    for record in records:
         if len(set(record.contributors)) < record.quorum:
             raise IntegrityError(f"round {record.round} has fewer contributors than its quorum of {record.quorum}")
         commit = record.commit

@@ -2,12 +2,16 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
+import tempfile
+from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import BinaryIO
+
+import msgspec
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import Signal
+from pullpush.concurrency import TRANSIENT_ERRORS, Signal
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, compute_hash, sync_directory
 from pullpush.protocol.messages import PrepareReply, PrepareRequest, RuleStateRequest
@@ -18,7 +22,7 @@ from pullpush.server.replica.missing_rounds import MissingRounds
 from pullpush.server.replica.repair import RepairingSource
 from pullpush.storage.model_state import Slicing
 from pullpush.storage.replica_source import ReplicaSource
-from pullpush.storage.sources import check_parent
+from pullpush.storage.sources import check_parent, list_record_batches
 from pullpush.storage.store import Store
 
 _logger = logging.getLogger(__name__)
@@ -56,8 +60,12 @@ class Chain:
         assert self._model is not None
         return self._model.slicing
 
-    async def load(self) -> None:
-        """Rebuilds the state of the newest intact record on the disk."""
+    async def load(self, read_peer_round: Callable[[], Awaitable[int]] | None = None) -> None:
+        """Rebuilds the state of the newest intact record on the disk.
+
+        If that fails and the peers' head, `read_peer_round()`, is past a later snapshot, the chain loads without the
+        model, and `advance_head` skips to that snapshot. Such a replica is behind, so it is not ready before that.
+        """
         await asyncio.to_thread(self.store.create)
         head = None
         for round_number in range(self.store.find_last_round(), -1, -1):
@@ -65,7 +73,13 @@ class Chain:
                 head = self.store.read_record(round_number)
                 break
         if head:
-            await self._load_model(head)
+            try:
+                await self._load_model(head)
+            except TRANSIENT_ERRORS as error:
+                peer_round = await read_peer_round() if read_peer_round else -1
+                if self._model is None or self.slicing.get_snapshot_round(peer_round - 1) <= head.round:
+                    raise
+                _logger.warning("round %d cannot be rebuilt, so a later snapshot replaces it: %s", head.round, error)
             for path in self.store.rounds_directory.glob("*.*.aggregate"):
                 number, attempt, _ = path.name.split(".", 2)
                 if number.isdigit() and int(number) > head.round:
@@ -91,9 +105,12 @@ class Chain:
         return self._model
 
     async def _get_model(self) -> HeadModel:
-        """Returns the head's model, and reloads it if a failed `_skip_rounds` has overwritten it."""
+        """Returns the head's model, and loads it if `load` could not or a failed `_skip_rounds` has overwritten it."""
         assert self._model is not None and self.head is not None
-        return self._model if self._model.commit == self.head.commit else await self._load_model(self.head)
+        return await self._load_model(self.head) if self._is_model_missing() else self._model
+
+    def _is_model_missing(self) -> bool:
+        return self.head is not None and self._model is not None and self._model.commit != self.head.commit
 
     async def prepare_candidate(self, request: PrepareRequest, payloads: list[Bytes]) -> PrepareReply:
         """Derives the model of an attempt that follows the head, and stores its aggregate durably."""
@@ -155,8 +172,8 @@ class Chain:
         if skipped_count <= 0:
             return await replay()
         skip = partial(self._skip_rounds, first_record, slicing, snapshot_round, target)
-        skipped_bytes = skipped_count * sum(map(slicing.get_aggregate_size, slicing.indices))
-        preferred, fallback = (skip, replay) if skipped_bytes > slicing.get_snapshot_size() else (replay, skip)
+        is_skip_preferred = self._is_model_missing() or slicing.is_snapshot_smaller(skipped_count)
+        preferred, fallback = (skip, replay) if is_skip_preferred else (replay, skip)
         try:
             await preferred()
         except UnavailableError:
@@ -175,25 +192,53 @@ class Chain:
 
         The order of writes is snapshot, head record, earlier records, so that `load` never needs a skipped file.
         """
-        base = self.head or first_record
-        records = [base, *await self._peers.read_records(base.round + 1, target.round - 1)]
-        for parent, child in itertools.pairwise((*records, target)):
-            check_parent(parent.commit, child.commit)
-        *skipped, head = (record for record in records if self.head_round < record.round <= snapshot_round)
-        await self.source.copy_snapshot(slicing, head.commit, first_record.commit)
-        await self.wait_for_snapshot()
-        await self._replace_model(first_record).load_snapshot(self.source, head.commit, first_record.commit)
-        commits = [record.commit for record in (*skipped, head)]
-        for commit in commits:  # `find_missing_rounds` would mistake an uncommitted candidate for the aggregate.
-            self._remove_superseded_files(commit)
-        await asyncio.to_thread(self.store.write_record, head)
-        try:
-            await asyncio.to_thread(self.store.write_records, skipped)
-        finally:  # A restart would find this head, so the status must not show an earlier one.
-            self.head = head
-            self.missing.add_rounds(commit.round for commit in commits)
-            self.changed.notify()
+        with tempfile.TemporaryFile(dir=self.store.directory) as spool:
+            head, skipped_ids = await self._spool_records(spool, first_record, snapshot_round, target)
+            await self.source.copy_snapshot(slicing, head.commit, first_record.commit)
+            await self.wait_for_snapshot()
+            await self._replace_model(first_record).load_snapshot(self.source, head.commit, first_record.commit)
+            # `find_missing_rounds` would mistake an uncommitted candidate for the aggregate.
+            for commit_id in (*skipped_ids, head.commit.id):
+                self._remove_superseded_files(commit_id)
+            await asyncio.to_thread(self.store.write_record, head)
+            try:
+                await asyncio.to_thread(self._write_spooled_records, spool)
+            finally:  # A restart would find this head, so the status must not show an earlier one.
+                self.missing.add_rounds(range(self.head_round + 1, head.round + 1))
+                self.head = head
+                self.changed.notify()
         _logger.info("skipped to the snapshot of round %d; earlier rounds follow in the background", head.round)
+
+    async def _spool_records(
+        self, spool: BinaryIO, first_record: Record, snapshot_round: int, target: Record
+    ) -> tuple[Record, list[AttemptId]]:
+        """Checks the parent chain up to `target`, and writes the records before `snapshot_round` to `spool` in batches.
+
+        Returns the record of `snapshot_round` and the ids of the spooled records, which can exceed the memory.
+        """
+        parent = head = self.head or first_record
+        skipped_ids: list[AttemptId] = []
+
+        def add_batch(records: list[Record]) -> None:
+            skipped_ids.extend(record.commit.id for record in records)
+            spool.write(msgspec.json.encode(records) + b"\n")
+
+        add_batch([] if self.head else [first_record])
+        for first, last in list_record_batches(parent.round + 1, target.round - 1):
+            records = await self._peers.read_records(first, last)
+            for record in records:
+                check_parent(parent.commit, record.commit)
+                parent = record
+                head = record if record.round == snapshot_round else head
+            await asyncio.to_thread(add_batch, [record for record in records if record.round < snapshot_round])
+        check_parent(parent.commit, target.commit)
+        spool.flush()
+        return head, skipped_ids
+
+    def _write_spooled_records(self, spool: BinaryIO) -> None:
+        spool.seek(0)
+        for line in spool:
+            self.store.write_records(msgspec.json.decode(line, type=list[Record]))
 
     async def abandon_head(self) -> None:
         """Renames the head's record to `.abandoned`, and keeps its other files. For a record that the log has lost."""
@@ -238,14 +283,14 @@ class Chain:
         self._candidate = None
         self.head = record
         self.changed.notify()
-        self._remove_superseded_files(commit)
+        self._remove_superseded_files(commit.id)
 
-    def _remove_superseded_files(self, commit: Commit) -> None:
-        """Removes the aggregates of uncommitted attempts up to `commit`, and the rule states that it replaces."""
-        self.filter_files.mark_committed(commit.id)
-        decided = {attempt_id for attempt_id in self._candidate_files if attempt_id.round <= commit.round}
+    def _remove_superseded_files(self, commit_id: AttemptId) -> None:
+        """Removes the aggregates of uncommitted attempts up to `commit_id`, and the rule states that it replaces."""
+        self.filter_files.mark_committed(commit_id)
+        decided = {attempt_id for attempt_id in self._candidate_files if attempt_id.round <= commit_id.round}
         self._candidate_files -= decided
-        for round_number, attempt in decided - {commit.id}:
+        for round_number, attempt in decided - {commit_id}:
             with contextlib.suppress(OSError):
                 if not self.store.get_path(round_number, f"{attempt}.abandoned").exists():
                     self.store.get_path(round_number, f"{attempt}.aggregate").unlink()

@@ -66,9 +66,10 @@ class RepairingSource(Source):
             if record is None:
                 record = child if child.round == round_number else await self._fetch_parent(child)
                 self._restore_record(record, child)
-            records.append(record)
+            if round_number <= last:
+                records.append(record)
             child = record
-        return [record for record in reversed(records) if record.round <= last]
+        return records[::-1]
 
     def _find_descendant(self, round_number: int) -> Record:
         """Returns this replica's first intact record from `round_number` on, which may be its head in memory."""

@@ -19,7 +19,6 @@ from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import SUPERSEDED_PROBLEM, ReplicaView
 from pullpush.protocol.retention import NO_RETENTION
 from pullpush.protocol.roster import Revocation
-from pullpush.protocol.round_copies import describe_rounds
 from pullpush.protocol.server_list import ServerList
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
@@ -31,7 +30,7 @@ from pullpush.server.replica.peer_discovery import DISCOVERY_SECONDS
 from pullpush.server.replica.stored_failure import StoredFailure
 from pullpush.server.replica.volatile_state import VolatileState, VolatileStateFile
 from pullpush.storage.replica_source import ReplicaSource
-from pullpush.storage.retention import is_own_history, merge_retentions, read_retention
+from pullpush.storage.retention import is_own_history, read_retention
 from pullpush.storage.store import Store
 from pullpush.transport.service import Service
 
@@ -133,16 +132,11 @@ class ReplicaState:
 
     async def load_chain(self) -> None:
         """Reads the rounds on the disk."""
-        try:
-            await self.chain.load()
-        except UnavailableError as error:
-            deleted = merge_retentions(status.retention for status in (await self.peers.read_view()).valid.values())
-            if not deleted.deleted_rounds:
-                raise
-            raise UnavailableError(
-                f"{error}; the other replicas have deleted {describe_rounds(deleted.list_rounds())}, so copy any "
-                f"damaged file of those from the archive {deleted.archive}"
-            ) from None
+
+        async def read_peer_round() -> int:
+            return max((status.head_round for status in (await self.peers.read_view()).valid.values()), default=-1)
+
+        await self.chain.load(read_peer_round)
         retention = read_retention(self.chain.store)
         self.chain.source.retention = retention if is_own_history(self.chain.store, retention) else NO_RETENTION
         self.chain.missing.discard_rounds(self.chain.source.retention.list_rounds())
