@@ -18,7 +18,8 @@ from pullpush.storage.model_state import ModelState, format_tensor_line
 
 DIVERGED_RMS = 1e4
 DIVERGED_GROWTH = 10.0
-BATCH_VALUES = 2**20
+BATCH_VALUES = 2**18
+"""A batch stays in the cache until it is hashed, and the allocator reuses its memory without page faults."""
 _THREAD_COUNT = 3
 
 
@@ -53,14 +54,15 @@ class NextModel:
             if name == "buffers":
                 slicing.channels[name].apply_aggregate(payloads[index], state.channel_values[name], buffers)
         digest, squared_norm = blake3(), 0.0
-        pending: deque[Future[tuple[Bytes, float]]] = deque()
+        pending: deque[Future[tuple[list[Bytes], float]]] = deque()
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
             for number, batch in enumerate(self._batches, 1):
                 arguments = batch, payloads, coefficients, buffers, is_committed
                 pending.append(executor.submit(self._derive_batch, *arguments))
                 while len(pending) > _THREAD_COUNT * (number < len(self._batches)):
-                    content, batch_squares = pending.popleft().result()
-                    digest.update(content.data)
+                    parts, batch_squares = pending.popleft().result()
+                    for part in parts:
+                        digest.update(part.data)
                     squared_norm += batch_squares
         if not is_committed:
             _check_growth(squared_norm, state.parameters)
@@ -91,7 +93,7 @@ class NextModel:
         coefficients: OuterCoefficients,
         buffers: Bytes,
         is_committed: bool,
-    ) -> tuple[Bytes, float]:
+    ) -> tuple[list[Bytes], float]:
         """Returns the bytes that the batch adds to the hash, and the sum of the squares of its untied parameters."""
         layout = self._state.slicing.layout
         spans = sorted(piece.span for piece in batch if piece.span)
@@ -112,7 +114,7 @@ class NextModel:
             parts += [line, tensor.view(np.uint8)]
         tied_spans = (piece.span for piece in batch if piece.span and piece.spec.tied_to is not None)
         tied_squares = sum(_sum_squares(values[positions[span] :][: span[1] - span[0]]) for span in tied_spans)
-        return np.concatenate(parts), max(squared_norm - tied_squares, 0) if math.isfinite(squared_norm) else math.inf
+        return parts, max(squared_norm - tied_squares, 0) if math.isfinite(squared_norm) else math.inf
 
     def _derive_spans(
         self, spans: list[tuple[int, int]], payloads: list[Bytes], coefficients: OuterCoefficients
