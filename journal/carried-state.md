@@ -17,6 +17,7 @@ anything is a `StateHolder`, and `CarriedState` is the union of their arrays.
 | `divergence` | The gradient scalers, and the counts of batches without a step. |
 | `schedule` | The inferred unit. The rates are a function of the round. |
 | `batch_norm` | The offsets, the calibration and the gradient clip. |
+| `preconditioner` | With `input_shape`, the [measured directions](input-preconditioner.md#off-the-critical-path) and their round. |
 | `data` | The [cursor](data-order.md), and the round in which the process started. |
 
 - **The state stays in place.** A worker never copies it unless `on_round_start` is set. For 25M parameters under SGD with momentum it is 401 MB. A copy takes 0.11 to 0.13 s, the hash 0.09 to 0.10 s and

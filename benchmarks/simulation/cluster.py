@@ -23,7 +23,7 @@ from pullpush.demo.stragglers import get_slowdowns
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.worker.round_timer import compute_upload_position
-from pullpush.worker.torch.preconditioner import Preconditioner
+from pullpush.worker.torch.preconditioner import Basis, Preconditioner, get_source_round
 
 _NO_CONSTANTS = np.zeros(0, np.uint8)
 
@@ -83,6 +83,8 @@ class Simulation:
         self.model = network.initial_parameters.copy()
         self.rule_state = EMPTY_RULE_STATE
         self._sum_residuals: dict[int, Bytes] = {}
+        self._bases: dict[int, list[Basis | None]] = {}
+        """Each parameter's basis, by the round whose committed model was measured."""
         self.outer_state = self.outer_optimizer.create_state(len(self.model))
         self.channel_values = {name: np.zeros(channel.size, np.uint8) for name, channel in self.channels.items()}
         self.statistics = self.channel_values["buffers"].view(np.float32)
@@ -164,8 +166,7 @@ class Simulation:
     def run_round(self) -> None:
         """Trains, aggregates and commits one round. Raises FloatingPointError if the run has diverged."""
         if self.scenario.has_input_shape:
-            module = self.network.load(self.model, self.statistics)
-            self.network.load_bases(Preconditioner(module, self.problem.held_out[0].shape[1:]).bases)
+            self._update_bases()
         step_counts = self._get_step_counts()
         channel_payloads = {name: np.tile(value, (len(self.states), 1)) for name, value in self.channel_values.items()}
         payloads = [self._train_worker(worker, count, channel_payloads) for worker, count in enumerate(step_counts)]
@@ -195,6 +196,18 @@ class Simulation:
             elif worker in workers:
                 state.absorb_aggregate(update, self.model)
         self._apply_outer_step(update)
+
+    def _update_bases(self) -> None:
+        """Loads the open round's bases, and measures the committed model if the next round needs it."""
+        parameters = list(self.network.module.parameters())
+        if get_source_round(self.round_number + 2) == self.round_number:
+            module = self.network.load(self.model, self.statistics)
+            bases = Preconditioner(module, self.problem.held_out[0].shape[1:]).bases
+            self._bases[self.round_number] = [bases.get(parameter) for parameter in parameters]
+        source_round = get_source_round(self.round_number + 1)
+        self._bases = {number: bases for number, bases in self._bases.items() if number >= source_round}
+        pairs = zip(parameters, self._bases[source_round], strict=True)
+        self.network.load_bases({parameter: basis for parameter, basis in pairs if basis})
 
     def _compute_weights(self, inputs: RuleInputs) -> RuleResult:
         return self.rule.compute_weights(inputs, self.rule_state)

@@ -11,7 +11,7 @@ from transformers import Trainer, TrainingArguments
 
 from harness.torch_training import PLAIN_AVERAGE, create_classifier, create_samples, start_cluster, take_step
 from pullpush import LightningCallback, TrainerCallback
-from pullpush.worker.torch.preconditioner import Preconditioner
+from pullpush.worker.torch.preconditioner import Preconditioner, get_source_round
 
 pytestmark = pytest.mark.skipif(torch.__version__ < "2.6", reason="input_shape needs torch.compiler.set_stance")
 
@@ -59,8 +59,10 @@ def test_trainer_preconditions_each_step_on_the_committed_model(tmp_path, train)
     optimizer = torch.optim.SGD(expected.parameters(), RATE)
     preconditioner = Preconditioner(expected, (8,))
     optimizer.register_step_pre_hook(lambda optimizer, *_: preconditioner.transform_gradients(optimizer))
-    for _ in range(ROUNDS):
-        preconditioner.measure_inputs()
+    commits = []
+    for round_number in range(1, ROUNDS + 1):
+        commits.append({tensor: tensor.detach().clone() for tensor in expected.state_dict(keep_vars=True).values()})
+        preconditioner.measure_inputs(values=commits[get_source_round(round_number)])
         for _ in range(LOCAL_STEPS):
             take_step(expected, optimizer, SAMPLES)
 

@@ -1,14 +1,17 @@
 """`Worker(input_shape=...)` shrinks gradients along each layer's strongest input directions."""
 
 import copy
+import random
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
+from harness.audited_runs import create_config
 from harness.torch_training import PLAIN_AVERAGE, create_batches, create_classifier, start_cluster, take_step
 from pullpush import ConfigError, Worker
+from pullpush.auditor.self_test import check_replay
 from pullpush.worker.torch.preconditioner import RANK, Preconditioner
 
 pytestmark = pytest.mark.skipif(torch.__version__ < "2.6", reason="input_shape needs torch.compiler.set_stance")
@@ -131,14 +134,16 @@ def test_shape_that_does_not_fit_is_refused_before_joining(model, input_shape, m
 
 
 @pytest.mark.parametrize("has_closure", [False, True])
-def test_worker_measures_each_round_on_the_committed_model(tmp_path, has_closure):
+def test_worker_takes_the_bases_from_an_earlier_committed_model(tmp_path, has_closure):
     models = [model := create_classifier(), copy.deepcopy(model)]
     optimizers = [torch.optim.SGD(model.parameters(), 0.1) for model in models]
     batches = create_batches(0, count=4)
     preconditioner = Preconditioner(models[0], (8,))
     optimizers[0].register_step_pre_hook(lambda optimizer, *_: preconditioner.transform_gradients(optimizer))
-    for _ in range(3):
-        preconditioner.measure_inputs()
+    commits = []
+    for source_round in 0, 0, 1, 2, 3, 4, 4, 4, 4, 8:
+        commits.append({tensor: tensor.detach().clone() for tensor in model.state_dict(keep_vars=True).values()})
+        preconditioner.measure_inputs(values=commits[source_round])
         for batch in batches:
             take_step(models[0], optimizers[0], batch)
 
@@ -147,7 +152,7 @@ def test_worker_measures_each_round_on_the_committed_model(tmp_path, has_closure
         nn.functional.cross_entropy(models[1](batch[0]), batch[1]).backward()
 
     with (
-        start_cluster(tmp_path, models[1], rounds=3, local_steps=4, algorithm=PLAIN_AVERAGE) as cluster,
+        start_cluster(tmp_path, models[1], rounds=10, local_steps=4, algorithm=PLAIN_AVERAGE) as cluster,
         Worker(models[1], optimizers[1], cluster.config.path, index=0, input_shape=(8,)) as worker,
     ):
         for batch in worker.iterate(batches):
@@ -169,3 +174,70 @@ def test_values_that_a_model_caches_in_evaluation_mode_are_dropped():
 
     Preconditioner(model := CachingLinear(), (4,))
     assert (model.cache, model.last_shape, model.training) == ({}, None, True)
+
+
+def test_only_the_first_round_of_a_process_waits_for_a_measurement(tmp_path, caplog):
+    """Each later measurement precedes the commit of its round, and cannot change the committed model."""
+    calls = []
+
+    def call_layer(layer, inputs):
+        if worker and worker.round and not layer.training:
+            calls.append((worker.round.number, worker.step_count))
+            layer.weight.data.zero_()
+        return layer(inputs)
+
+    worker, model = None, Caller(call_layer)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    with start_cluster(tmp_path, model, rounds=9, local_steps=2, algorithm=PLAIN_AVERAGE) as cluster:
+        for last_round in 6, 9:
+            with Worker(model, optimizer, cluster.config.path, index=0, input_shape=(8,)) as worker:
+                for inputs in worker.iterate([torch.ones(1, 8)]):
+                    if worker.round.number > last_round:
+                        break
+                    assert model.layer.weight.any()
+                    optimizer.zero_grad()
+                    model(inputs).square().sum().backward()
+                    optimizer.step()
+            worker = None
+    assert calls == [(1, 0), (2, 2), (3, 2), (4, 2), (5, 2), (7, 0)]
+    assert "downloads the whole state again" not in caplog.text
+
+
+def train_with_draws_in_evaluation_mode(index):
+    def call_layer(layer, inputs):
+        if not layer.training:
+            inputs = inputs * (torch.rand(8) + torch.tensor(np.random.rand(8)).float() + random.random())
+        return layer(inputs)
+
+    torch.manual_seed(0)
+    model, batches = Caller(call_layer), list(torch.randn(4, 3, 8))
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    with Worker(model, optimizer, input_shape=(8,)) as worker:
+        for batch in worker.iterate(batches):
+            optimizer.zero_grad()
+            model(batch).square().mean().backward()
+            optimizer.step()
+            np.random.seed()  # As logging code might, after the last draw that matters to the step.
+
+
+def test_replay_repeats_the_bases_of_a_model_that_draws_random_numbers(tmp_path):
+    check_replay(create_config(tmp_path), train_with_draws_in_evaluation_mode)
+
+
+@pytest.mark.parametrize(
+    ("name", "factor"),
+    [("directions", 1.1), ("directions", np.nan), ("factors", 1.5), ("factors", -1), ("factors", 0), ("other", 1)],
+)
+def test_forged_state_can_only_shrink_gradients(name, factor):
+    preconditioner = Preconditioner(nn.Linear(64, 2), (64,))
+    assert preconditioner.export_state() == {}
+    preconditioner.measure_inputs(0)
+    preconditioner.import_state(state := preconditioner.export_state())
+    with pytest.raises(ValueError, match=r"orthonormal|unknown"):
+        preconditioner.import_state(state | {f"0.{name}": state.get(f"0.{name}", np.ones(1)) * factor})
+
+
+def test_bases_of_a_state_expire_whatever_round_it_claims():
+    preconditioner = Preconditioner(nn.Linear(8, 2), (8,))
+    preconditioner.measure_inputs(8)
+    assert list(filter(preconditioner.has_bases_for, range(1, 100))) == [9, 10, 11, 12, 13]

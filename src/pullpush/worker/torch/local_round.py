@@ -183,8 +183,10 @@ class LocalRound:
             return
         self._data.begin_round(current)
         if self._preconditioner:
-            self._transfer.load_commit()
-            self._preconditioner.measure_inputs()
+            if not self._preconditioner.has_bases_for(current.number):
+                self._transfer.load_commit()
+                self._preconditioner.measure_inputs(current.number - 1)
+            self._preconditioner.update_bases()
         self._phase = "begun"
         self._load_start()
         self._rewind_schedule(current)
@@ -255,11 +257,18 @@ class LocalRound:
         """Returns the slices that `ArrayWorker.finish_round` would upload, for a caller that has no `ArrayWorker`."""
         assert self.round is not None
         self._arrays.record_work(self.round, work.step_count, work.learning_rate_sums)
-        return [self._arrays.encode_slice(index) for index in self._arrays.slicing.indices]
+        upload = [self._arrays.encode_slice(index) for index in self._arrays.slicing.indices]
+        self.prepare_outcome()
+        return upload
 
     def prepare_outcome(self) -> None:
-        """Rank 0 may call it during the upload, to shorten `apply_outcome`."""
+        """Rank 0 calls it between each upload and its commit. It shortens `apply_outcome` and the next `begin`."""
+        assert self.round is not None
         self._divergence.check_optimizer()
+        # A forward pass may need all ranks, so a worker with several measures only in `begin`.
+        can_measure = self._ranks.count == 1 and not self.round.is_last
+        if can_measure and self._preconditioner and not self._preconditioner.has_bases_for(self.round.number + 1):
+            self._preconditioner.measure_inputs(self.round.number - 1, self._transfer.get_committed_values())
 
     def apply_outcome(self, outcome: Outcome) -> None:
         """Resets whatever a diverged round has left behind."""
@@ -290,7 +299,7 @@ class LocalRound:
                 )
 
     def _get_state_holders(self) -> dict[str, StateHolder]:
-        return {
+        holders: dict[str, StateHolder] = {
             "consensus": self._arrays.consensus,
             "optimizer": self._rollback,
             "divergence": self._divergence,
@@ -298,6 +307,7 @@ class LocalRound:
             "batch_norm": self._batch_norm,
             "data": self._data if self._ranks.count == 1 else RankStates(self._data, self._ranks),
         }
+        return holders | ({"preconditioner": self._preconditioner} if self._preconditioner else {})
 
     def _review_batch(self, current: Round, is_round_over: Callable[[int], bool]) -> bool:
         """Returns whether the round needs another batch, and then sets the learning rate for it."""

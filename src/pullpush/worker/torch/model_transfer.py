@@ -1,7 +1,7 @@
 """Moves a round's models between the flat arrays of rank 0 and the module of every rank."""
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from pullpush.worker.round_arrays import Round, RoundArrays
 from pullpush.worker.torch.distributed import check_equal_weights
@@ -73,6 +73,12 @@ class ModelTransfer:
             self.averages.find_copies()
             self._has_searched_early = True
         self._copy_commit()
+
+    def get_committed_values(self) -> dict[Tensor, Tensor]:
+        """Returns a view of the committed value of each of the module's tensors that training can change."""
+        views, tensors = self.arrays.committed.views, get_tensors(self.model)
+        specs = (spec for spec in self.arrays.layout.specs if spec.kind != "constant")
+        return {tensors[spec.name]: convert_to_tensor(views[spec.name]) for spec in specs}
 
     @torch.no_grad()
     def _copy_commit(self) -> None:

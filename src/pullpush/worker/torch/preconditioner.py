@@ -5,20 +5,28 @@ is a low-rank form of FOOF (Benzing, 2022, arXiv:2201.12250). It is off unless `
 only the script knows what its model accepts. Turn it on for skewed shards: journal/input-preconditioner.md.
 """
 
-from collections.abc import Iterator, Sequence
+import random
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 from numbers import Integral
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
 from pullpush.errors import ConfigError
+from pullpush.protocol.layout import Array
 
 RANK = 16
 """The largest eigenvalues of a layer's input covariance are lowered to the eigenvalue of this rank."""
 _MIN_STEP_FACTOR = 0.01
 """The smallest factor on a direction's step, so that a layer whose inputs have a rank below RANK still trains."""
+_MAX_SQUARED_NORM = 1.005
+"""The limit on the squared spectral norm of a state's directions. Below it, no gradient is enlarged or reversed."""
+_MEASUREMENT_INTERVAL = 4
+"""The rounds between two measurements. Longer intervals lose accuracy in short runs."""
 _SAMPLE_COUNT = 128
 _MAX_ROW_COUNT = 4096
 _SUBSPACE_SIZE = 32
@@ -33,9 +41,34 @@ class Basis(NamedTuple):
     changes: Tensor
 
 
+class _Spectrum(NamedTuple):
+    """A layer's orthonormal directions as [fan-in, rank], and the factor on each; both are float32 on the CPU."""
+
+    directions: Tensor
+    factors: Tensor
+
+    def create_basis(self, weight: Tensor) -> Basis:
+        """Returns the transformation, with the device and the dtype of `weight`."""
+        return Basis(self.directions.to(weight), (self.directions * (self.factors - 1)).T.contiguous().to(weight))
+
+
+def get_source_round(round_number: int) -> int:
+    """Returns the round whose committed model gives the bases of round `round_number`.
+
+    It precedes the parent round, so that a worker can measure it while it waits for the parent's commit. The rounds
+    before the first interval are all measured, since they change the model most.
+    """
+    newest = max(round_number - 2, 0)
+    return newest if newest < _MEASUREMENT_INTERVAL else newest - newest % _MEASUREMENT_INTERVAL
+
+
 def _draw_noise(*shape: int) -> Tensor:
     """Returns the same standard Gaussian values on every worker."""
     return torch.randn(shape, generator=torch.Generator().manual_seed(0), dtype=torch.float32, device="cpu")
+
+
+def _get_fan_in(layer: nn.Linear | nn.Conv2d) -> int:
+    return layer.weight.shape[1:].numel()
 
 
 def _compute_padding(layer: nn.Conv2d, inputs: Tensor, axis: int) -> int:
@@ -50,17 +83,19 @@ def _unfold_inputs(layer: nn.Linear | nn.Conv2d, inputs: Tensor) -> Tensor:
     if isinstance(layer, nn.Conv2d):
         inputs = inputs.reshape(-1, *inputs.shape[-3:])
         sample_count = 1 + _MAX_ROW_COUNT * layer.stride[0] * layer.stride[1] // inputs[0, 0].numel()
-        padding = _compute_padding(layer, inputs, axis=0), _compute_padding(layer, inputs, axis=1)
-        inputs = nn.functional.unfold(
-            inputs[:sample_count], layer.kernel_size, layer.dilation, padding, layer.stride
-        ).mT
+        height, width = (_compute_padding(layer, inputs, axis) for axis in range(2))
+        inputs = nn.functional.pad(inputs[:sample_count], (width, width, height, height))
+        # `nn.functional.unfold` takes ten times as long on small images.
+        for axis, (size, stride, step) in enumerate(zip(layer.kernel_size, layer.stride, layer.dilation, strict=True)):
+            inputs = inputs.unfold(2 + axis, step * (size - 1) + 1, stride)[..., ::step]
+        inputs = inputs.movedim(1, 3).flatten(3)
     rows = inputs.reshape(-1, inputs.shape[-1])
     return rows[:: max(len(rows) // _MAX_ROW_COUNT, 1)].float()
 
 
-def _compute_basis(rows: Tensor) -> Basis | None:
+def _compute_spectrum(rows: Tensor) -> _Spectrum | None:
     """Runs a subspace iteration on `rows.T @ rows`. Returns None if the rows are zero or not finite."""
-    rows = rows / rows.abs().max()
+    rows = rows / torch.stack(rows.aminmax()).abs().max()
     size = min(_SUBSPACE_SIZE, *rows.shape)
     subspace = _draw_noise(rows.shape[1], size).to(rows)
     for _ in range(_ITERATION_COUNT):
@@ -71,8 +106,35 @@ def _compute_basis(rows: Tensor) -> Basis | None:
         return None
     values, vectors = (result.flip(-1)[..., : min(RANK, size // 2 + 1)] for result in torch.linalg.eigh(covariance))
     values = values.clamp(min=_MIN_STEP_FACTOR * float(values[0]))
-    directions = subspace @ vectors.to(rows)
-    return Basis(directions, (directions * (values[-1] / values - 1).to(rows)).T.contiguous())
+    return _Spectrum((subspace.cpu().double() @ vectors).float(), (values[-1] / values).float())
+
+
+def _import_spectrum(directions: Array, factors: Array, fan_in: int) -> _Spectrum:
+    """Raises ValueError unless the arrays, which may be a hostile worker's, only shrink up to RANK directions."""
+    has_shape = factors.ndim == 1 and 0 < len(factors) <= RANK and directions.shape == (fan_in, len(factors))
+    if not (has_shape and directions.dtype == factors.dtype == np.float32):
+        raise ValueError(f"directions of shape {directions.shape} and factors of shape {factors.shape} do not fit")
+    is_bounded = np.isfinite(directions).all() and ((factors >= 0.999 * _MIN_STEP_FACTOR) & (factors <= 1)).all()
+    if not (is_bounded and np.linalg.norm(directions.astype(np.float64), 2) ** 2 <= _MAX_SQUARED_NORM):
+        raise ValueError(f"the directions must be orthonormal, with factors from {_MIN_STEP_FACTOR} to 1")
+    return _Spectrum(torch.tensor(directions, device="cpu"), torch.tensor(factors, device="cpu"))
+
+
+@contextmanager
+def _use_seeded_generators(device: torch.device) -> Iterator[None]:
+    """Seeds the global generators and then restores them, for a model that draws in evaluation mode."""
+    python_state, numpy_state = random.getstate(), np.random.get_state()
+    try:
+        with torch.random.fork_rng([device] if device.type == "cuda" else []):
+            torch.default_generator.manual_seed(1)
+            if device.type == "cuda":
+                torch.cuda.default_generators[device.index].manual_seed(1)
+            np.random.seed(1)
+            random.seed(1)
+            yield
+    finally:
+        random.setstate(python_state)
+        np.random.set_state(numpy_state)
 
 
 @contextmanager
@@ -97,7 +159,7 @@ def _use_evaluation_mode(model: nn.Module) -> Iterator[None]:
 
 
 class Preconditioner:
-    """Covers the weights of `nn.Linear` and of `nn.Conv2d` without groups. It carries no state between rounds."""
+    """Covers the weights of `nn.Linear` and of `nn.Conv2d` without groups. It is a `StateHolder`."""
 
     def __init__(self, model: nn.Module, input_shape: Sequence[int]) -> None:
         is_shape = isinstance(input_shape, Sequence) and all(
@@ -110,6 +172,10 @@ class Preconditioner:
         if not hasattr(torch.compiler, "set_stance"):
             raise ConfigError(f"input_shape needs torch 2.6 or later, got {torch.__version__}")
         self.bases: dict[Tensor, Basis] = {}
+        self._spectra: dict[int, _Spectrum] = {}
+        """By index in `_layers`."""
+        self._measured_round: int | None = None
+        """The round whose committed model gave `_spectra`; None if they are of another model."""
         self._model = model
         self._layers = [
             layer
@@ -131,26 +197,68 @@ class Preconditioner:
         if not self.bases:
             raise ConfigError("input_shape has no effect: the model called no nn.Linear or nn.Conv2d; leave it out")
 
-    def measure_inputs(self) -> None:
-        """Call while the module holds the committed model. Runs it on Gaussian noise, in evaluation mode."""
-        self.bases = {}
-        # Some layers, such as the observers of quantization, change their buffers in evaluation mode too.
-        buffers = {name: buffer.clone() for name, buffer in self._model.named_buffers()}
-        hooks = [layer.register_forward_pre_hook(self._record_basis, with_kwargs=True) for layer in self._layers]
+    def has_bases_for(self, round_number: int) -> bool:
+        """Returns whether the measured model is that of `get_source_round`, or a later one, as after a restart."""
+        measured = self._measured_round
+        return measured is not None and get_source_round(round_number) <= measured < round_number
+
+    def measure_inputs(self, committed_round: int | None = None, values: Mapping[Tensor, Tensor] | None = None) -> None:
+        """Runs the model of round `committed_round` on Gaussian noise, in evaluation mode, and sets `bases`.
+
+        `values` has that model's value for each of the module's tensors that holds another. Neither is changed.
+        """
+        self._spectra, self._measured_round = {}, None
+        # Some layers change tensors in evaluation mode too: a quantization observer, or an Embedding with `max_norm`.
+        copies = {name: buffer.clone() for name, buffer in self._model.named_buffers()}
+        for name, tensor in (*self._model.named_parameters(), *self._model.named_buffers()):
+            if values and tensor in values:
+                copies[name] = torch.empty_like(tensor).copy_(values[tensor])
+        hooks = [
+            layer.register_forward_pre_hook(partial(self._record_spectrum, index), with_kwargs=True)
+            for index, layer in enumerate(self._layers)
+        ]
         self._noise = noise = self._noise.to(self._layers[0].weight)
-        device = noise.device
         try:
             # A compiled graph would not call the hooks. The script's loop may run under autocast.
             with (
                 _use_evaluation_mode(self._model),
+                _use_seeded_generators(noise.device),
                 torch.no_grad(),
                 torch.compiler.set_stance("force_eager"),
-                torch.autocast(device.type, enabled=False),
+                torch.autocast(noise.device.type, enabled=False),
             ):
-                torch.func.functional_call(self._model, buffers, (noise.clone(),))
+                torch.func.functional_call(self._model, copies, (noise.clone(),))
         finally:
             for hook in hooks:
                 hook.remove()
+        self._measured_round = committed_round
+        self.update_bases()
+
+    def update_bases(self) -> None:
+        """Call before each round, since the script may have moved, cast or replaced the weights."""
+        pairs = ((self._layers[index].weight, spectrum) for index, spectrum in sorted(self._spectra.items()))
+        self.bases = {weight: spectrum.create_basis(weight) for weight, spectrum in pairs}
+
+    def export_state(self) -> dict[str, Array]:
+        """See `StateHolder`. The state is empty before the first measurement of a committed model."""
+        if self._measured_round is None:
+            return {}
+        return {"round": np.array(self._measured_round, np.int64)} | {
+            f"{index}.{name}": tensor.numpy()
+            for index, spectrum in self._spectra.items()
+            for name, tensor in spectrum._asdict().items()
+        }
+
+    def import_state(self, state: Mapping[str, Array]) -> None:
+        """See `StateHolder`."""
+        self._measured_round = int(state["round"]) if state else None
+        self._spectra = {
+            index: _import_spectrum(state[f"{index}.directions"], state[f"{index}.factors"], _get_fan_in(layer))
+            for index, layer in enumerate(self._layers)
+            if f"{index}.directions" in state
+        }
+        if unknown_names := state.keys() - self.export_state().keys():
+            raise ValueError(f"the state has the unknown {min(unknown_names)!r}")
 
     @torch.no_grad()
     def transform_gradients(self, optimizer: torch.optim.Optimizer) -> None:
@@ -164,7 +272,10 @@ class Preconditioner:
                     rows = gradient.flatten(1)
                     rows.addmm_(rows.mm(basis.directions).to(rows.dtype), basis.changes)  # Autocast may be on.
 
-    def _record_basis(self, layer: nn.Linear | nn.Conv2d, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
+    def _record_spectrum(
+        self, index: int, layer: nn.Linear | nn.Conv2d, arguments: tuple[Any, ...], options: dict[str, Any]
+    ) -> None:
         inputs = next(iter((*arguments, *options.values())))
-        if inputs.numel() and (basis := _compute_basis(_unfold_inputs(layer, inputs))):
-            self.bases[layer.weight] = Basis(*(matrix.to(layer.weight.dtype) for matrix in basis))
+        has_rows = inputs.numel() and (rows := _unfold_inputs(layer, inputs)).shape[1] == _get_fan_in(layer)
+        if has_rows and (spectrum := _compute_spectrum(rows)):
+            self._spectra[index] = spectrum
