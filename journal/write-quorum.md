@@ -16,6 +16,6 @@ Three details were not obvious:
 
 Promises stay on a plain majority, since they confirm nothing to a user.
 
-**Cost.** Nothing unless one host has a majority of the replicas. Then, while the other hosts are down and no round can commit either, `drain`, `pardon`, `retry` and `revoke` fail with UnavailableError, and `init` goes through the bundles. A write that the leader has begun, such as a takeover, blocks later changes until that replica or an empty replacement runs.
+**Cost.** Nothing unless one host has a majority of the replicas. Then, while the other hosts are down and no round can commit either, `drain`, `pardon`, `retry` and `revoke` fail with UnavailableError, and `init` goes through the bundles. A write that the leader has begun, such as a takeover, blocks later changes until that replica or an empty replacement runs, or [the operator removes it](bugs/hang-1136-absent-added-replica.md).
 
 **Not covered.** The replicas' copy of the evaluations still needs only a majority.

@@ -1,17 +1,24 @@
-# HANG-1136: an added replica that never starts cannot be removed after the leader restarts
+# HANG-1136: an added replica that never starts could not be removed after the leader restarted
 
-**Open.** Found by a test of the membership changes (2 of 2 runs, and also on 881f67f). A run on one host gets a replica on a second host, which never starts, so the next round waits for it. If the leader then restarts, deleting the entry has no effect. `status` names two ways out: an empty replica at that address, or `resume`. Nothing is lost.
+**Found** by a test of the membership changes (2 of 2 runs, and also on 881f67f). A run on one host got a replica on a second host, which never started, so the next round waited for it. If the leader then restarted, deleting the entry had no effect. Nothing was lost.
 
-**Cause** (by reading). A new leader first commits the round that is in the log, which waits for the second host. It serves changes only afterwards.
+A second trigger needed no restart, and showed in 1 of 27 and in 3 of 37 removals: remove one replica, and add an absent one before the leader has cleared `leaving_replicas`.
 
-| Option | Why not yet |
+**Cause.** The removal needs only a majority, but it queued behind a write that needs the second host. A new leader has up to four such writes before it serves a change: the round in the log, the recovered membership, its own pending edit and the run's failure. A running leader has its own changes, such as that cleanup or a takeover.
+
+| Option | Verdict |
 |---|---|
-| Apply a pending edit before that round | A term starts from a committed head, so recovery would have to write a membership without one. |
 | Let a replica drop the second host once its own bundle lacks it | The leader may refuse that edit, and the round would be on one host of two. |
 | Require the second host only once it has been ready | Rounds would be on one host after `init` has confirmed two, which weakens the promise. |
+| Skip the cleanup while the second host is absent | It leaves every other write, and a host that fails during one. |
+| Let the removal cancel the waiting write, which is then planned again | It covers no recovery, and a term would have two writers. |
+| **Commit the removal as the first write of a recovery** | Chosen. |
 
-All were judged by argument; none was built. The first is the likely fix.
+**Fix.** Once a majority has promised its ballot, a recovering leader may write any successor of the membership. That needs no committed head: it uses the replica sets that it has promises from, which include the logged record's. When an edit arrives that leaves all replicas on one host, the recovery starts again with a new ballot, and validates and commits that edit before anything else.
+A running leader whose write waits for the absent host ends its term for such an edit, so both triggers take one path. `init` repeats its request, which the new leader confirms.
 
-**A second trigger,** seen once in 27 removals, needs no restart: remove one replica, and add an absent one before the leader has cleared `leaving_replicas`. By reading, that cleanup waits for the second host while it holds `_change_lock`.
+The recovery starts again within its epoch. With a new election, another coordinator could win that has not received the edit.
 
-**Test.** The expected failure in `tests/cli/test_absent_added_replica.py`.
+**Cost.** Such a removal takes a failover, about 2 s on loopback. Only edits of the cluster file take this path; `Client.change_membership` needs a leader for its read.
+
+**Tests.** `tests/cli/test_absent_added_replica.py`.

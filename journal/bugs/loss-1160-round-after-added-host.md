@@ -11,10 +11,21 @@
 | Learn the record's server list before the check | Not built: the record is not committed yet, and the list is stored and passed on. |
 | Take the hosts from the record if its membership is newer, for this check only | Chosen. |
 
-**What remains (open, without an expected failure).** A test of the fix added and removed an absent replica while a worker trained. A round still committed after 7 of 27 additions, one each; before the fix, up to 10 rounds did after 15 of 17. Those 7 records have the old membership: `Leader._run_round` fixes it at the seal, and `Term.begin_commit` refuses it only if the voters differ. The likely fix, not built, is to refuse there when the replicas' hosts differ, and to confirm an addition only after a commit in progress.
+## A round that was sealed before the addition
 
-**A lead.** Once in that test, a confirmed addition was gone from a later membership before its removal. A coordinator of a loopback run may have submitted its stale file in `_submit_own_file`.
+A test of that fix added and removed an absent replica while a worker trained. A round still committed after 7 of 27 additions, one each; before the fix, up to 10 rounds did after 15 of 17. Those 7 records had the old membership, which the leader fixes at the seal.
 
-**Cost.** That round waits for the second host, as all later ones do. Each check merges two server lists.
+| Option | Result |
+|---|---|
+| Refuse the commit if the attempt's replica hosts differ from the current ones | It misses a host that is removed and added again during one attempt, since a replica may know only the version in between. It also misses a record that is already in the log. |
+| Store the addition at once, and confirm it after the commit in progress | The replicas can learn of the host meanwhile. The commit then waits for a host whose bundle `init` writes only after the confirmation. |
+| Wait for that commit while holding the lock of the changes | A commit can wait for a host that only a bundle names, and the edit that removes it needs the lock. |
+| **The addition waits for the commit in progress without the lock, and no record with an earlier version follows it** | Chosen. `Term` decides both. With it, no round committed after any of 37 additions (measured on one machine). |
 
-**Tests.** `test_newer_of_record_and_server_list_gives_the_hosts` in `tests/protocol/test_write_quorum.py`, and the set-up above.
+## A confirmed addition was reverted
+
+That test once saw an addition disappear. The guess was right: a coordinator of a loopback run reloads the cluster file and the file of versions independently, every 2 s. In between, it took its outdated cluster file for a manual edit, and appended it as a new version. `_submit_own_file` now reads the file again under the lock that `init` holds.
+
+**Cost.** The first round after the addition waits for the second host, as all later ones do. If it was sealed already, it takes one more attempt, with the same uploads. `init` waits for at most one commit. Other rounds and changes have no new call.
+
+**Tests.** `test_newer_of_record_and_server_list_gives_the_hosts` in `tests/protocol/test_write_quorum.py`, and `tests/server/test_added_host.py`.

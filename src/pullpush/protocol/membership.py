@@ -2,6 +2,7 @@
 
 import itertools
 import zlib
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import NamedTuple
 
@@ -11,6 +12,11 @@ from msgspec import Struct
 from pullpush.config import Config, RunSettings, ServerSpec, WorkerGroup
 from pullpush.file_versions import remove_listen_address
 from pullpush.protocol.roster import Roster
+
+
+def has_several_replica_hosts(servers: Iterable[ServerSpec]) -> bool:
+    """Returns whether the replicas among `servers` are on more than one host."""
+    return len({spec.host for spec in servers if spec.role == "replica"}) > 1
 
 
 class Pacing(Struct, frozen=True, omit_defaults=True):

@@ -69,6 +69,20 @@ def add_moves(membership: Membership, moves: Iterable[ServerSpec]) -> Membership
     return replace(membership, servers=tuple(map(server_list.resolve_entry, membership.servers)))
 
 
+def assign_position(
+    committed: Membership, changed: Membership, known_list: ServerList, run_generation: int
+) -> Membership | None:
+    """Returns `changed` with the generation and the version that follow `committed`, or None if it needs no write.
+
+    The version must exceed that of a `known_list` that `pullpush resume` discarded but other processes still have.
+    """
+    generation, version = known_list.position
+    changed = replace(changed, generation=max(committed.generation, generation, run_generation))
+    if changed == committed and known_list.get_rank() <= ServerList.from_membership(committed).get_rank():
+        return None
+    return replace(changed, version=max(committed.version, version) + 1)
+
+
 def list_differences(membership: Membership, config: Config) -> list[str]:
     """Returns each value of the cluster file that `membership` lacks, as a text with the run's value."""
 

@@ -7,7 +7,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from pullpush.config import Config, ServerSpec
-from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership import Membership, has_several_replica_hosts
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.server_list import ServerList
 
@@ -48,7 +48,7 @@ class WriteQuorum(ReplicaSets):
     ) -> "WriteQuorum":
         """Returns the quorum with the hosts of `listings[0]`. It needs two hosts only if every listing has several."""
         hosts = {spec.name: spec.host for spec in (*leaving_replicas, *listings[0]) if spec.role == "replica"}
-        is_spread = all(len({spec.host for spec in servers if spec.role == "replica"}) > 1 for servers in listings)
+        is_spread = all(map(has_several_replica_hosts, listings))
         has_majority_host = any(
             replica_sets.has_majority([name for name in hosts if hosts[name] == host]) for host in hosts.values()
         )

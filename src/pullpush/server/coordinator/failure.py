@@ -3,7 +3,6 @@
 See journal/bugs/wrong-180-forgotten-failure.md.
 """
 
-from pullpush.protocol import routes
 from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.coordinator.term import Term
@@ -12,7 +11,7 @@ from pullpush.server.coordinator.term import Term
 async def store_failure(term: Term, failure: RunFailure) -> None:
     """Returns once the commit log and a write quorum of the replicas hold `failure`. Raises DeposedError."""
     await term.log.write_failure(term.epoch, failure)
-    await term.replicas.store_on_majority(term.get_write_quorum(), routes.SET_FAILURE, failure)
+    await term.store_failure(failure)
 
 
 async def recover_failure(term: Term, view: ReplicaView) -> RunFailure | None:

@@ -158,6 +158,7 @@ class Leader:
 
         # Announce: only now may a worker learn of the round.
         run.advance_head(record, next_state)
+        term.end_commit()
         timings = self._create_timings(attempt, record, weighed_at, prepared_at)
         if audits and next_state.history:
             audits.commit_attempt(next_state.history)

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable, Sequence, Set
+from collections.abc import Awaitable, Callable, Coroutine, Sequence, Set
+from typing import Any
 
 from msgspec.structs import replace
 
-from pullpush.concurrency import TRANSIENT_ERRORS
-from pullpush.config import CLUSTER_FILE_NAME, LOOPBACK_HOST
+from pullpush.concurrency import TRANSIENT_ERRORS, Signal, race
+from pullpush.config import CLUSTER_FILE_NAME, LOOPBACK_HOST, Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.file_versions import (
     FileVersion,
@@ -20,15 +21,20 @@ from pullpush.file_versions import (
     write_file_versions,
 )
 from pullpush.protocol import routes
-from pullpush.protocol.membership import Membership
-from pullpush.protocol.membership_changes import plan_file_change, plan_operator_swap
+from pullpush.protocol.membership import AcceptedMembership, Membership, has_several_replica_hosts
+from pullpush.protocol.membership_changes import assign_position, plan_file_change, plan_operator_swap
 from pullpush.protocol.membership_validation import ClusterState, validate_change
 from pullpush.protocol.messages import MembershipChange
+from pullpush.protocol.records import Record
+from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.round_copies import read_round_copies
+from pullpush.protocol.server_list import ServerList
 from pullpush.server.coordinator.leader import Leader
+from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
 from pullpush.server.coordinator.roster_keeper import RosterKeeper
 from pullpush.server.coordinator.term import Term
+from pullpush.storage.replica_source import ReplicaSource
 from pullpush.transport.known_servers import is_operator_directory
 from pullpush.transport.service import Call, Service
 
@@ -58,6 +64,10 @@ class MembershipRequests:
         self._get_leader = get_leader
         self._confirm_leadership = confirm_leadership
         self._problem: tuple[str, float] | None = None
+        self._is_recovering = False
+        self._host_removal: Sequence[FileVersion] = ()
+        """An edit that leaves all replicas on one host, and that has arrived during the current recovery."""
+        self._host_removal_changed = Signal()
         service.add_message_route(routes.MEMBERSHIP, self._handle_read)
         service.add_message_route(routes.CHANGE_MEMBERSHIP, self._handle_change)
         service.add_message_route(routes.SUBMIT_FILE, self._handle_file)
@@ -73,6 +83,55 @@ class MembershipRequests:
             await asyncio.sleep(POLL_SECONDS)
             with contextlib.suppress(OSError, ConfigError, *TRANSIENT_ERRORS):
                 await self._submit_own_file(self._send_versions)
+
+    async def run_recovery(self, create_leader: Callable[[], Coroutine[Any, Any, Leader]]) -> Leader:
+        """Returns the result of `create_leader`, which starts again for each edit that removes the second replica host.
+
+        A recovery may wait for that host forever. See journal/bugs/hang-1136-absent-added-replica.md.
+        """
+        self._is_recovering = True
+        try:
+            while True:
+                edit = self._host_removal
+                next_edit = self._host_removal_changed.wait_until(lambda: self._host_removal is not edit)  # noqa: B023
+                result: Leader | bool = await race(create_leader(), next_edit)
+                if isinstance(result, Leader):
+                    return result
+        finally:
+            self._is_recovering, self._host_removal = False, ()
+
+    async def commit_host_removal(
+        self, replicas: ReplicaGroup, view: ReplicaView, head: Record, membership: Membership
+    ) -> Membership:
+        """Commits the removal that `run_recovery` has received, if it is valid, and returns the newest membership.
+
+        A majority must have promised `replicas.ballot`. It suffices for this change, which needs no committed `head`.
+        """
+        if not (versions := self._host_removal):
+            return membership
+        known, config, generation = self._known_servers, self._service.config, view.resumption.generation
+        full_view, copies = await read_round_copies(ReplicaSource(self._service.transport).read_view)
+        state = ClusterState(
+            voters=(head.membership or membership).replicas,
+            has_leader=not self._is_deployed(versions),
+            ready_names=full_view.ready,
+            copies=copies,
+            live_indices=self._subscribed,
+        )
+        moved = known.apply_moves(membership)
+        try:
+            validate_change(moved, edited := plan_file_change(moved, versions, config), config, state)
+        except RefusedError as error:
+            self._report_refusal(error)
+            return membership
+        # A predecessor may have stored the removal, but ended before the replicas learned that it is committed.
+        changed = assign_position(membership, edited, known.server_list, generation) or membership
+        if has_several_replica_hosts(changed.servers):
+            return membership
+        accepted = AcceptedMembership(generation, replicas.ballot, changed)
+        await replicas.store_on_majority(view.replica_sets, routes.SET_MEMBERSHIP, accepted)
+        known.learn_list(ServerList.from_membership(changed))
+        return changed
 
     async def apply_own_file(self, term: Term) -> None:
         """Commits this host's pending edit before `term` opens a round, since the old `finish_by` may have passed."""
@@ -104,6 +163,9 @@ class MembershipRequests:
                 "file, and run `pullpush init`"
             )
         with lock_file_versions(config, should_wait=False):
+            # `config` is reloaded only periodically. An outdated copy would revert an edit that `init` has applied.
+            if Config.load(config.path).document != config.document:
+                return
             versions = append_version(read_file_versions(config), config.document, known.config.servers)
             await submit(versions)
             write_file_versions(config, versions)
@@ -121,15 +183,31 @@ class MembershipRequests:
         self, term: Term, keeper: RosterKeeper | None, versions: Sequence[FileVersion]
     ) -> Membership:
         """Commits an edit that a coordinator submits: of a loopback run, or one for which `init` found no leader."""
-        # The etcd members of this host's own version are in force already, and no refusal can restore the former ones.
-        is_deployed = any(version.id == versions[-1].id for version in self._known_servers.versions if versions)
+        is_deployed = self._is_deployed(versions)
         try:
             return await self._commit_change(
                 term, keeper, lambda old: plan_file_change(old, versions, term.config), is_deployed=is_deployed
             )
         except RefusedError as error:
-            self._report_problem(f"the edited cluster file was not applied: {error.detail}")
+            self._report_refusal(error)
             raise
+
+    def _is_deployed(self, versions: Sequence[FileVersion]) -> bool:
+        """The etcd members of this host's own version are in force already, and no refusal can restore the former."""
+        return any(version.id == versions[-1].id for version in self._known_servers.versions if versions)
+
+    def _is_host_removal(self, versions: Sequence[FileVersion]) -> bool:
+        """Returns whether `versions` is a new edit that leaves replicas of several hosts on one."""
+        known = self._known_servers
+        return (
+            bool(versions)
+            and versions[-1].id not in known.server_list.file_ids
+            and has_several_replica_hosts(known.config.document.servers)
+            and not has_several_replica_hosts(versions[-1].document.servers)
+        )
+
+    def _report_refusal(self, error: RefusedError) -> None:
+        self._report_problem(f"the edited cluster file was not applied: {error.detail}")
 
     def _report_problem(self, problem: str) -> None:
         if problem != self.problem:
@@ -151,6 +229,9 @@ class MembershipRequests:
         return await self._commit_operator_change(plan_change)
 
     async def _handle_file(self, call: Call, versions: list[FileVersion]) -> Membership:
+        if self._is_recovering and self._is_host_removal(versions) and versions != self._host_removal:
+            self._host_removal = versions
+            self._host_removal_changed.notify()
         leader = self._get_leader()
         if call.peer.role == "coordinator":
             return await self._apply_versions(leader.term, leader.roster_keeper, versions)
@@ -198,4 +279,7 @@ class MembershipRequests:
                 )
             return changed
 
+        is_blocked = keeper and term.is_writing and term.get_write_quorum().list_required_peers(view.ready)
+        if is_blocked and not has_several_replica_hosts(plan_valid_change(term.membership).servers):
+            term.end()  # That write waits for the host that is being removed. The next recovery commits the removal.
         return await term.change_membership(plan_valid_change)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from pullpush.algorithm.outer import get_default_optimizer_kind
@@ -98,11 +99,17 @@ def choose_head(view: ReplicaView, logged: Record | None) -> Record | None:
 
 
 async def recover_run(
-    config: Config, log: CommitLog, replicas: ReplicaGroup, source: ReplicaSource, epoch: int
+    config: Config,
+    log: CommitLog,
+    replicas: ReplicaGroup,
+    source: ReplicaSource,
+    epoch: int,
+    apply_edit: Callable[[ReplicaGroup, ReplicaView, Record, Membership], Awaitable[Membership]] | None = None,
 ) -> tuple[RunState, Membership, ReplicaView]:
     """Returns the run's state, the membership that `Term.start` must commit, and the replicas' statuses.
 
     The head is then in the log and on a majority of replicas, and no earlier leader can commit a round or a membership.
+    `apply_edit` may commit a successor of the recovered membership, before anything waits for a second host.
     """
 
     def is_conclusive(view: ReplicaView) -> bool:
@@ -137,6 +144,8 @@ async def recover_run(
     membership = view.find_membership(head) if head else None
     if membership is None or not membership.servers:
         membership = choose_first_membership(config, view, head)
+    elif head and apply_edit:
+        membership = await apply_edit(replicas, view, head, membership)
     if head is None:
         _check_newest_revision(config, view)
         first_record = head = await asyncio.to_thread(_create_first_record, config, membership, epoch, generation)

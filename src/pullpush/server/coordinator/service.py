@@ -166,7 +166,8 @@ class Coordinator(Service):
         self._problem = "reading the head"
         while True:
             try:
-                return await recover_run(self.config, self._log, self._replicas, self._source, epoch)
+                apply_edit = self._membership_requests.commit_host_removal
+                return await recover_run(self.config, self._log, self._replicas, self._source, epoch, apply_edit)
             except TRANSIENT_ERRORS as error:
                 self._problem = str(error)
                 self._failure = None
@@ -182,6 +183,14 @@ class Coordinator(Service):
                 await asyncio.sleep(1)
 
     async def _run_term(self, epoch: int) -> None:
+        try:
+            leader = await self._membership_requests.run_recovery(lambda: self._create_leader(epoch))
+            await race(leader.run(), ServerWatch(leader.term, leader.collector, self._eligibility).run())
+        finally:
+            self._end_term()
+
+    async def _create_leader(self, epoch: int) -> Leader:
+        self._end_term()
         self._replicas = ReplicaGroup(self.transport)  # No two terms may share a ballot.
         # Opens the connections early, so that the links need no handshakes.
         for aggregator in self.config.get_servers("aggregator"):
@@ -191,18 +200,19 @@ class Coordinator(Service):
         self._eligibility.config_error = None
         term = Term(service=self, log=self._log, replicas=self._replicas, source=self._source, epoch=epoch, run=run)
         self._term = term
-        try:
-            await term.start(membership)
-            await self._membership_requests.apply_own_file(term)
-            failure = await recover_failure(term, view)
-            subscriptions = self._subscriptions
-            self._leader = Leader(
-                term, view, failure, subscriptions.connected, subscriptions.send_announcement, subscriptions.class_votes
-            )
-            await race(self._leader.run(), ServerWatch(term, self._leader.collector, self._eligibility).run())
-        finally:
-            term.end()
-            self._term = None
+        await term.start(membership)
+        await self._membership_requests.apply_own_file(term)
+        failure = await recover_failure(term, view)
+        subscriptions = self._subscriptions
+        self._leader = Leader(
+            term, view, failure, subscriptions.connected, subscriptions.send_announcement, subscriptions.class_votes
+        )
+        return self._leader
+
+    def _end_term(self) -> None:
+        if self._term:
+            self._term.end()
+        self._term = None
 
     def _get_leader(self) -> Leader:
         if self._leader is None:

@@ -4,14 +4,13 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
-from pullpush.concurrency import start_task
+from pullpush.concurrency import Signal, start_task
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.membership import AcceptedMembership, Membership
-from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.membership import AcceptedMembership, Membership, has_several_replica_hosts
+from pullpush.protocol.membership_changes import assign_position
+from pullpush.protocol.messages import ReplicaStatus, RunFailure
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.write_quorum import WriteQuorum
@@ -45,6 +44,11 @@ class Term:
     attempt_id: str | None = None
     """The sealed attempt of the open round, if there is one."""
     has_ended: bool = False
+    _is_committing: bool = False
+    """True from a successful `begin_commit` until `end_commit`."""
+    _commit_ended: Signal = field(default_factory=Signal)
+    _min_record_version: int = 0
+    """The version that last added a second replica host. A record with an earlier one could commit on one host."""
     _change_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     _changes: set[asyncio.Task[Membership]] = field(default_factory=set)
 
@@ -71,6 +75,16 @@ class Term:
         server_list = self.service.transport.known_servers.server_list
         return WriteQuorum.from_servers(replica_sets, self.config, server_list, *memberships)
 
+    @property
+    def is_writing(self) -> bool:
+        """Whether a membership or a failure is being stored, which delays every later change."""
+        return self._change_lock.locked()
+
+    async def store_failure(self, failure: RunFailure) -> None:
+        """Returns once a write quorum holds `failure`."""
+        async with self._change_lock:
+            await self.replicas.store_on_majority(self.get_write_quorum(), routes.SET_FAILURE, failure)
+
     def end(self) -> None:
         """Makes every `change_membership` raise UnavailableError. A change that was being written may still apply."""
         self.has_ended = True
@@ -92,27 +106,35 @@ class Term:
         return task.result()
 
     async def _commit_change(self, change: Callable[[Membership], Membership]) -> Membership:
-        async with self._change_lock:
-            if self.has_ended:
-                raise UnavailableError(f"epoch {self.epoch} has ended")
-            current = self.membership
-            # The version must exceed that of a server list that `pullpush resume` discarded but other processes still
-            # have.
-            known_list = self.service.transport.known_servers.server_list
-            generation, version = known_list.position
-            changed = replace(change(current), generation=max(current.generation, generation, self.run.generation))
-            if changed != current or known_list.get_rank() > ServerList.from_membership(current).get_rank():
-                changed = replace(changed, version=max(current.version, version) + 1)
-                # A separate group, so that these calls do not queue behind the round's.
-                replicas = ReplicaGroup(self.service.transport)
-                replica_sets = ReplicaSets.from_names(self.run.membership.replicas, self.voters)
-                quorum = self._create_write_quorum(replica_sets, current, changed)
-                try:
-                    await self._store_membership(changed, replicas, quorum)
-                except DeposedError as error:
-                    self.has_ended = True  # A second membership with the same ballot and version could not be ordered.
-                    raise UnavailableError(str(error)) from None
-            return self.membership
+        while True:
+            async with self._change_lock:
+                if await self._try_change(change):
+                    return self.membership
+            await self._commit_ended.wait_until(lambda: not self._is_committing)
+
+    async def _try_change(self, change: Callable[[Membership], Membership]) -> bool:
+        """Returns False, and stores nothing, if `change` adds a second replica host while a record is being committed.
+
+        That record needs only one host, so it must be exposed before the change is confirmed.
+        """
+        if self.has_ended:
+            raise UnavailableError(f"epoch {self.epoch} has ended")
+        current = self.membership
+        known_list = self.service.transport.known_servers.server_list
+        if not (changed := assign_position(current, change(current), known_list, self.run.generation)):
+            return True
+        if has_several_replica_hosts(changed.servers) and not has_several_replica_hosts(current.servers):
+            if self._is_committing:
+                return False
+            self._min_record_version = changed.version
+        replica_sets = ReplicaSets.from_names(self.run.membership.replicas, self.voters)
+        quorum = self._create_write_quorum(replica_sets, current, changed)
+        try:  # A separate group, so that these calls do not queue behind the round's.
+            await self._store_membership(changed, ReplicaGroup(self.service.transport), quorum)
+        except DeposedError as error:
+            self.has_ended = True  # A second membership with the same ballot and version could not be ordered.
+            raise UnavailableError(str(error)) from None
+        return True
 
     async def _store_membership(
         self, membership: Membership, replicas: ReplicaGroup, replica_sets: ReplicaSets
@@ -132,10 +154,18 @@ class Term:
         A record that changes the replicas transfers the membership to the new replicas, so it must have the newest
         membership.
         """
-        if membership.replicas != self.voters and (membership is not self.membership or self._change_lock.locked()):
+        if membership.version < self._min_record_version:
+            return False
+        if membership.replicas != self.voters and (membership is not self.membership or self.is_writing):
             return False
         self.voters = membership.replicas
+        self._is_committing = True
         return True
+
+    def end_commit(self) -> None:
+        """Resumes the changes that have waited for the record of the last `begin_commit`."""
+        self._is_committing = False
+        self._commit_ended.notify()
 
     def get_replica_sets(self, membership: Membership) -> ReplicaSets:
         """Returns the replicas that must store a round with `membership`."""
