@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import queue
 import statistics
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
@@ -15,6 +16,7 @@ import numpy as np
 
 from benchmarks.run_figures import read_peak_megabytes
 from pullpush.demo.stragglers import get_relative_slowdown
+from pullpush.launcher.topology import get_worker_niceness
 from pullpush.protocol.layout import TensorSpec
 from pullpush.transport.client import Transport
 from pullpush.worker.array_worker import ArrayWorker
@@ -136,6 +138,7 @@ class WorkerProcesses:
     """Forks the workers. `enter_host(index)` is a context in which that of worker `index` starts.
 
     The `workers_per_process` workers of a process are threads, and their CPU time and memory are the whole process's.
+    Such a process has the niceness that `pullpush run` would give the workers.
     """
 
     def __init__(self, options, config, indices, enter_host=contextlib.nullcontext, workers_per_process=1):
@@ -161,7 +164,7 @@ class WorkerProcesses:
             workers.append((function, config.worker_sites[index]))
         for first in range(0, len(workers), workers_per_process):
             with enter_host(indices[first]):
-                self._start_process(workers[first : first + workers_per_process])
+                self._start_process(workers[first : first + workers_per_process], len(workers))
 
     def wait_for_figures(self, first_round):
         """Returns the workers' figures for the rounds after `first_round`, once all workers have ended."""
@@ -181,8 +184,8 @@ class WorkerProcesses:
             "idle_seconds_median": statistics.median(idle_seconds),
         }
 
-    def _start_process(self, workers):
-        """Runs `workers`, pairs of a function and its site, in one process."""
+    def _start_process(self, workers, worker_count=1):
+        """Runs `workers`, pairs of a function and its site, in one process, as part of `worker_count` workers."""
 
         def run_worker(function, site):
             meter = RoundMeter()
@@ -195,6 +198,8 @@ class WorkerProcesses:
             if len(workers) == 1:
                 rows = run_worker(*workers[0])
             else:
+                os.nice(get_worker_niceness(worker_count))
+                sys.setswitchinterval(1)  # Each thread that waits for the GIL wakes once per interval.
                 executor = ThreadPoolExecutor(len(workers))
                 futures = [executor.submit(run_worker, *worker) for worker in workers]
                 rows = [row for future in as_completed(futures) for row in future.result()]
