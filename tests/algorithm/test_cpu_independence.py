@@ -42,8 +42,8 @@ print(digest.hexdigest())
 """
 
 
-def compute_digest(variables):
-    command = [sys.executable, "-c", PROGRAM]
+def compute_digest(variables, preamble=""):
+    command = [sys.executable, "-c", preamble + PROGRAM]
     return subprocess.check_output(command, env=os.environ | variables, cwd=Path(__file__).parents[2], timeout=300)
 
 
@@ -56,6 +56,11 @@ def test_weights_and_codes_are_the_same_without_vector_extensions(tmp_path):
         "NUMBA_CACHE_DIR": str(tmp_path),
     }
     assert compute_digest(oldest_cpu) == compute_digest({})
+
+
+def test_concurrent_filters_change_no_bit():
+    preamble = "from pullpush.algorithm import threads; threads._MIN_PART_OPERATIONS = 1"
+    assert compute_digest({}, preamble) == compute_digest({})
 
 
 @pytest.mark.parametrize("shapes", [((37, 23), (23, 19)), ((5, 3), (3, 1)), ((23,), (23, 19)), ((37, 23), (23,))])

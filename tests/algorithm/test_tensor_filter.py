@@ -8,7 +8,7 @@ from harness.sketch_fleet import Fleet
 from pullpush.algorithm.linear_algebra import normalize_rows
 from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
-from pullpush.algorithm.rules.tensor_filter import filter_tensors
+from pullpush.algorithm.rules.tensor_filter import prepare_tensor_filter
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
 
@@ -40,7 +40,7 @@ def test_honest_worker_at_the_limit_keeps_a_measurable_weight():
                 tensor_sketches=sketches,
                 squared_norms=(sketches**2).sum(2),
             )
-            assert filter_tensors(state, inputs, np.ones((10, 2)), np.ones(10), np.ones(10), 1).min() >= 1e-3
+            assert prepare_tensor_filter(state, inputs, np.ones((10, 2)), np.ones(10), 1)(np.ones(10)).min() >= 1e-3
 
 
 def test_worker_beyond_the_limit_keeps_a_measurable_weight():

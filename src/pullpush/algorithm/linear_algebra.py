@@ -7,7 +7,6 @@ journal/bugs/wrong-21-older-filter-state.md.
 
 from __future__ import annotations
 
-import itertools
 import math
 from typing import Any
 
@@ -22,7 +21,6 @@ from pullpush.algorithm.threads import run_in_parts
 
 _TILE_ROW_COUNT = 16  # Rows of the product that share each load of four rows of the right factor.
 _LANE_COUNT = 32
-_GRAM_BAND_SIZE = 256
 _INTEGER_NORM = 4000  # With rounding, a norm stays below 2 ** 12, and each partial sum of a product below 2 ** 24.
 
 
@@ -173,14 +171,18 @@ def compute_gram(rows: Floats) -> Floats:
     """Returns `rows @ rows.T`, with the error of `round_rows`."""
     integers, units = round_rows(rows)
     gram = np.empty((len(rows), len(rows)), np.float32)
-    bands = [slice(first, first + _GRAM_BAND_SIZE) for first in range(0, len(rows), _GRAM_BAND_SIZE)]
-    tiles = list(itertools.combinations_with_replacement(bands, 2))
+    quarter, half = len(rows) // 4, len(rows) // 2
+    top, bottom = slice(half), slice(half, None)
+    # The tiles take equally long, since BLAS computes only half of a symmetric one.
+    tiles = [(top, top), (bottom, bottom), (slice(quarter), bottom), (slice(quarter, half), bottom)]
 
     def compute_tiles(part: slice) -> None:
         for left, right in tiles[part]:
             tile = integers[left] @ integers[right].T
             tile *= units[left, None] * units[right]
-            gram[left, right], gram[right, left] = tile, tile.T
+            gram[left, right] = tile
+            if left != right:
+                gram[right, left] = tile.T
 
     run_in_parts(compute_tiles, len(tiles), gram.size * rows.shape[1] // 2)
     return gram

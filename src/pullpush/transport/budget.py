@@ -78,7 +78,8 @@ class Budget:
     def grant_round(self, worker_count: int = 1) -> None:
         """Adds what `worker_count` honest workers need for one round."""
         for resource, limit in self.limits.items():
-            self.refund(resource, worker_count * limit.per_round)
+            if limit.per_round:
+                self.refund(resource, worker_count * limit.per_round)
 
     def is_exhausted(self, resource: Resource) -> bool:
         """Returns whether less than one token is left."""

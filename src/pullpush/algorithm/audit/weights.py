@@ -22,7 +22,7 @@ from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import RuleResult
 from pullpush.algorithm.rules.mean import compute_weighted_mean
 from pullpush.algorithm.rules.spectral import MIN_WEIGHT_FRACTION, compute_coverage
-from pullpush.algorithm.rules.tensor_filter import filter_tensors, normalize_tensor_trust
+from pullpush.algorithm.rules.tensor_filter import normalize_tensor_trust, prepare_tensor_filter
 from pullpush.algorithm.settings import ResolvedSettings
 
 CLEARED_RESEMBLANCE_DECAY = 0.98
@@ -115,7 +115,7 @@ def _compute_tensor_trust(
     sealed, histories = inputs.sealed, state.histories
     tensor_state = _TensorState(histories.tensor_sums, histories.tensor_cosines, state.aggregate_count)
     coverage, _ = compute_coverage(sketches, sealed.step_fractions, trust)
-    tensor_trust = filter_tensors(tensor_state, sealed, clip_factors, coverage, trust, group_size)
+    tensor_trust = prepare_tensor_filter(tensor_state, sealed, clip_factors, coverage, group_size)(trust)
     tensor_trust[state.standings.tensor_exemption_ends[sealed.workers] >= inputs.round_number] = 1
     return tensor_trust
 

@@ -4,6 +4,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
+from pullpush.algorithm.threads import copy_rows
 
 DEVIATION_SUM_DECAYS = (0.996, 0.85)
 """The decay per round of the long sum and of the short sum. The long sum outlasts the memory of drift correction, which
@@ -80,7 +81,7 @@ class FilterState:
         self.values[-len(trailer) :] = trailer
         sections = _split_sections(self.values)
         for section, stored_section in zip(sections, stored_sections, strict=False):
-            section[: len(stored_section)] = stored_section
+            copy_rows(stored_section, section)
         rows = sections[0].reshape(-1, _ROW_SIZE)
         self._displacement_rows = rows[:_DISPLACEMENT_ROW_COUNT, :-1]
         self.worker_rows = rows[_DISPLACEMENT_ROW_COUNT:]

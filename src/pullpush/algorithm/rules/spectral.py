@@ -1,9 +1,11 @@
 """The default rule: norm clipping, then a filter on groups of workers. docs/robustness.md describes it."""
 
+from __future__ import annotations
+
 import numpy as np
 from numpy.typing import NDArray
 
-from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.kernels import Doubles, Floats, Indices, Matrix, compile_kernel
 from pullpush.algorithm.linear_algebra import multiply_arrays, normalize_rows
 from pullpush.algorithm.rules.clipping import compute_clip
 from pullpush.algorithm.rules.dominant_shards import (
@@ -19,9 +21,10 @@ from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_
 from pullpush.algorithm.rules.minorities import compute_bias_change_losses, compute_fragmentation, find_minorities
 from pullpush.algorithm.rules.new_data import relax_clip_factors
 from pullpush.algorithm.rules.sign_flip_filter import filter_sign_flips
-from pullpush.algorithm.rules.tensor_filter import filter_tensors, normalize_tensor_trust
+from pullpush.algorithm.rules.tensor_filter import normalize_tensor_trust, prepare_tensor_filter
 from pullpush.algorithm.shard_weights import compute_weight_cap
 from pullpush.algorithm.sketch import SKETCH_SIZE
+from pullpush.algorithm.threads import PASS_OPERATIONS, start_call
 
 NOISE_NORM_RANGE = (1.8, 2.6)
 """The multiples of the (f + 1)-th largest norm at which an update of noise loses none and all of its weight."""
@@ -73,16 +76,10 @@ class SpectralRule(AggregationRule):
             capped_fraction = compute_capped_fraction(inputs, group_size, max_shard_weight)
             warmup = float(np.interp(capped_fraction, SUPPORT_WARMUP_RANGE, [0, SUPPORT_WARMUP_ROUND_COUNT]))
             max_supported_ratio = MAX_SUPPORTED_RATIO + warmup / (1 + filter_state.aggregate_count)
-            projection_factors = compute_projection_factors(filter_state, inputs, group_size, max_shard_weight)
             noise_trust = _filter_noise(inputs, filter_state, group_size, max_shard_weight)
-            trust, coverage, is_minority, is_fragmented = _compute_trust(
-                inputs, clip_factors, projection_factors, filter_state, group_size, max_supported_ratio
+            trust, tensor_trust = _run_filters(
+                inputs, filter_state, clip_factors, tensor_factors, group_size, max_supported_ratio, max_shard_weight
             )
-            ceiling = filter_sign_flips(filter_state, inputs, is_minority, group_size, is_fragmented)
-            trust = np.minimum(trust, ceiling)
-            factors = clip_factors[:, None] * tensor_factors
-            tensor_trust = filter_tensors(filter_state, inputs, factors, coverage, trust, group_size)
-            update_exemptions(filter_state, inputs, trust, clip_factors)
             trust *= noise_trust * compute_exemption_factors(filter_state, inputs, max_shard_weight)
 
         weight_fractions = trust * clip_factors
@@ -115,9 +112,11 @@ def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int, max_s
     norms = np.sqrt(inputs.squared_norms.sum(axis=1))
     losses = np.interp(norms / (np.sort(norms)[-group_size - 1] + 1e-100), NOISE_NORM_RANGE, [0, 0.999])
     losses *= _find_large_shards(inputs, min(max_shard_weight, MAX_UNTESTED_SHARD_WEIGHT))
-    short_sums = state.worker_rows[inputs.workers, -SKETCH_SIZE - 1 : -1]
-    cosines = (normalize_rows(short_sums) * normalize_rows(inputs.sketches)).sum(axis=1)
-    factors: Doubles = 1 - losses * np.interp(np.abs(cosines), NOISE_COSINE_RANGE, [1, 0])
+    rows = np.flatnonzero(losses)
+    short_sums = state.worker_rows[inputs.workers[rows], -SKETCH_SIZE - 1 : -1]
+    cosines = (normalize_rows(short_sums) * normalize_rows(inputs.sketches[rows])).sum(axis=1)
+    losses[rows] *= np.interp(np.abs(cosines), NOISE_COSINE_RANGE, [1, 0])
+    factors: Doubles = 1 - losses
     return factors
 
 
@@ -141,25 +140,52 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
     deviations -= deviations.mean(axis=0)
     # The lower bounds keep rounding errors among identical updates from counting as deviations.
     deviations /= max(compute_median_norm(deviations), 1e-4 * sketches.max(), -1e-4 * sketches.min(), 1e-100)
-    return deviations.astype(np.float32), coverage
+    return deviations.astype(np.float32, order="C"), coverage
 
 
-def _compute_trust(
+@compile_kernel()
+def _add_rows(table: Matrix, first_column: int, workers: Indices, factors: Floats, rows: Matrix) -> None:
+    for i in range(len(workers)):
+        total, row, factor = table[workers[i], first_column:], rows[i], factors[i]
+        for j in range(len(row)):
+            total[j] += factor * row[j]
+
+
+@compile_kernel()
+def _compute_changes(
+    sums: Matrix, rate: float, workers: Indices, trust: Doubles, rows: Matrix, changes: Matrix
+) -> None:
+    for i in range(len(workers)):
+        total, row, change, factor = sums[workers[i]], rows[i], changes[workers[i]], trust[i]
+        for j in range(len(row)):
+            change[j] = factor * (row[j] - rate * total[j])
+
+
+def _run_filters(
     inputs: RuleInputs,
-    clip_factors: Doubles,
-    projection_factors: Floats,
     state: FilterState,
+    clip_factors: Doubles,
+    tensor_factors: Doubles,
     group_size: int,
     max_supported_ratio: float,
-) -> tuple[Doubles, Doubles, NDArray[np.bool_], bool]:
-    """Returns each contribution's trust, coverage and membership in a minority, and adds this round to `state`.
+    max_shard_weight: float,
+) -> tuple[Doubles, Doubles]:
+    """Returns each contribution's trust and a factor on it by tensor, and adds this round to `state`.
 
-    The last value is whether the test for a changed bias applies in full.
+    Filters that run concurrently write to different sections of `state`, and read none that another of them writes.
     """
-    rows = state.worker_rows
-    is_sealed = np.isin(np.arange(len(rows)), inputs.workers)
+    operation_count = PASS_OPERATIONS * 4 * inputs.sketches.size
+    get_projection_factors = start_call(
+        lambda: compute_projection_factors(state, inputs, group_size, max_shard_weight), operation_count
+    )
+    rows, workers = state.worker_rows, inputs.workers.astype(np.int64)
+    is_sealed = np.isin(np.arange(len(rows)), workers)
     ceiling: Doubles = np.minimum(1 - rows[is_sealed, -1] + TRUST_RECOVERY, 1)
     deviations, coverage = _compute_deviations(inputs.sketches * clip_factors[:, None], inputs.step_fractions, ceiling)
+    factors = clip_factors[:, None] * tensor_factors
+    get_tensor_filter = start_call(
+        lambda: prepare_tensor_filter(state, inputs, factors, coverage, group_size), operation_count
+    )
     displacements = state.get_displacements().astype(np.float64)
     directions = (displacements / (np.linalg.norm(displacements, axis=1, keepdims=True) + 1e-100)).astype(np.float32)
     # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
@@ -175,14 +201,18 @@ def _compute_trust(
         fragmentation *= compute_fragmentation(totals[0], group_size, allows_mixed_sizes=is_capped)
     if change_weight := fragmentation * is_capped:
         trust -= change_weight * compute_bias_change_losses(totals[0], is_sealed, deviations, clip_factors, group_size)
+    get_sign_trust = start_call(
+        lambda: filter_sign_flips(state, inputs, is_minority[is_sealed], group_size, change_weight == 1),
+        operation_count,
+    )
     is_tested = is_sealed & ~is_minority
     if is_tested.sum() <= 4 * group_size:  # The limits need a large honest majority among the tested rows.
         is_tested = is_sealed
 
-    def filter_rows(values: Floats, basis: Floats, fragmentation: float = 0.0, is_long_sum: bool = False) -> None:
+    def filter_rows(values: Floats, projections: Floats, fragmentation: float = 0.0, is_long_sum: bool = False) -> None:
         trust[is_tested[is_sealed]] *= filter_groups(
             values,
-            multiply_arrays(values, basis.T) * projection_factors[:, None],
+            projections,
             is_tested,
             group_size,
             max_supported_ratio=max_supported_ratio,
@@ -193,13 +223,18 @@ def _compute_trust(
     for total in reversed(totals):
         shares = np.minimum(trust, ceiling).astype(np.float32)
         deviations -= multiply_arrays(shares, deviations) / shares.sum()
-        total[is_sealed] += trust.astype(np.float32)[:, None] * deviations
-        filter_rows(total, directions, fragmentation, is_long_sum=total is totals[0])
+        _add_rows(rows, 0 if total is totals[0] else SKETCH_SIZE, workers, trust.astype(np.float32), deviations)
+        values = np.ascontiguousarray(total)
+        projections = multiply_arrays(values, directions.T) * get_projection_factors()[:, None]
+        filter_rows(values, projections, fragmentation, is_long_sum=total is totals[0])
         if total is totals[-1]:
             # The sums hardly detect a bias that lasts one round or alternates. `changes` is the deviation without its
             # persistent part.
-            changes = np.zeros_like(total)
-            changes[is_sealed] = trust[:, None] * (deviations - (1 - DEVIATION_SUM_DECAYS[-1]) * total[is_sealed])
-            filter_rows(changes, np.zeros_like(directions))
+            changes = np.zeros(total.shape, np.float32)
+            _compute_changes(values, 1 - DEVIATION_SUM_DECAYS[-1], workers, trust, deviations, changes)
+            filter_rows(changes, np.zeros_like(projections))
     rows[is_sealed, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
-    return np.minimum(trust, ceiling, out=trust), coverage, is_minority[is_sealed], change_weight == 1
+    trust = np.minimum(np.minimum(trust, ceiling), get_sign_trust())
+    get_tensor_trust = start_call(lambda: get_tensor_filter()(trust), operation_count)
+    update_exemptions(state, inputs, trust, clip_factors)
+    return trust, get_tensor_trust()

@@ -5,8 +5,10 @@ import time
 from collections import Counter
 from collections.abc import Mapping
 from functools import cached_property
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.outer.interface import OuterCoefficients
@@ -47,6 +49,14 @@ def compute_config_hash(config: Config) -> str:
     return compute_settings_hash(get_fixed_settings(config))
 
 
+def _stack_rows(rows: list[NDArray[Any]]) -> NDArray[Any]:
+    """Like `np.stack`, which releases the GIL for each row and then waits for the event loop to give it back."""
+    stacked = np.empty((len(rows), *rows[0].shape), rows[0].dtype)
+    for target, row in zip(stacked, rows, strict=True):
+        target.data.cast("B")[:] = row.data.cast("B")
+    return stacked
+
+
 class Attempt:
     """An immutable set of sealed contributions, with their weights. If a slice is lost, a new attempt replaces it.
 
@@ -78,9 +88,9 @@ class Attempt:
         inputs = RuleInputs(
             workers=workers,
             worker_count=config.worker_count,
-            sketches=np.stack([member.sketch for member in members]),
-            squared_norms=np.stack([member.squared_norms for member in members]),
-            tensor_sketches=np.stack([member.tensor_sketches for member in members]),
+            sketches=_stack_rows([member.sketch for member in members]),
+            squared_norms=_stack_rows([member.squared_norms for member in members]),
+            tensor_sketches=_stack_rows([member.tensor_sketches for member in members]),
             shard_weights=compute_shard_weights(config.algorithm, np.array(config.shard_sizes))[workers],
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
             max_filtered_count=min(2 * config.byzantine_count, config.undrained_count - config.quorum),
@@ -211,7 +221,7 @@ class Attempt:
                 min(member.header.clipped_step_count, member.header.steps),
             )
             for (worker, member), weight_fraction, lowest_fraction in zip(
-                self.sealed.items(), fractions, lowest_fractions, strict=True
+                self.sealed.items(), fractions.tolist(), lowest_fractions.tolist(), strict=True
             )
         )
         reports = {worker: member.header.metrics for worker, member in self.sealed.items()}

@@ -167,4 +167,7 @@ class BatchNormVotes:
         """Returns [worker, layer]: whether the worker called the layer, in a report with the given `is_calibration`."""
         reports = [self._reports[worker] for worker in workers]
         masks = [report.callers if report.is_calibration == is_calibration else b"" for report in reports]
-        return np.array([unpack_mask(mask, len(self._layers)) for mask in masks], np.bool_)
+        rows = {mask: row for row, mask in enumerate(dict.fromkeys(masks))}  # Most workers have the same mask.
+        return np.array([unpack_mask(mask, len(self._layers)) for mask in rows], np.bool_)[
+            [rows[mask] for mask in masks]
+        ]
