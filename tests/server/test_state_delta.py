@@ -5,8 +5,11 @@ import asyncio
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from harness.audit_fleet import AuditFleet
+from pullpush.algorithm.audit.corrections import apply_aggregate_sketch
+from pullpush.algorithm.audit.state import decode_state, encode_state
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.filter_state import FilterState, list_sums
 from pullpush.errors import IntegrityError, RefusedError
@@ -95,6 +98,29 @@ def test_leader_continues_from_the_audit_history_that_it_has_stored():
     assert (
         restored.encode(0, 3).tobytes() == history.AuditHistory(fleet.state).adopt_sums(content).encode(0, 3).tobytes()
     )
+
+
+def test_delta_has_each_correction_once_and_audits_get_the_same_bits():
+    fleet, tensor_count = AuditFleet(20, 200), 200
+    fleet.run_rounds(3)
+    parent, evidence = history.AuditHistory(fleet.state).encode(0, 3), fleet.state.newest_evidence
+    fleet.state = apply_aggregate_sketch(fleet.state, fleet.generator.standard_normal((tensor_count, 32), np.float32))
+    expected = fleet.state.histories.corrections
+    fleet.run_rounds(1)
+    content = history.AuditHistory(fleet.state).encode(0, 4)
+    delta = create_delta(THIRD, parent, content, history.list_sums)
+    assert len(delta.exact) < 2 * expected.nbytes
+    fleet.state = history.load_history(apply_delta(parent, delta), 0, 4, tensor_count).state
+    audit_id = fleet.assign_audit(7)
+    assert fleet.state.running_audits[audit_id].correction.tobytes() == expected[7].tobytes()
+
+    # Format 5 has the error inside `corrections`.
+    fleet.state = replace(fleet.state, revealable_evidence=replace(evidence, corrections=expected), pins={})
+    fields = msgspec.msgpack.decode(encode_state(fleet.state))
+    del fields["revealable_evidence"]["aggregate_error"]
+    fleet.state = decode_state(msgspec.msgpack.encode(fields))
+    audit_id = fleet.assign_audit(8)
+    assert fleet.state.running_audits[audit_id].correction.tobytes() == expected[8].tobytes()
 
 
 async def store_two_rounds(store):

@@ -21,10 +21,10 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.training_metrics import MetricSummary
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """Version 2 has calibration rounds, which a reader of version 1 would take for outer steps. Version 3 has codes of
 3 bits, another quantizer and audits. Version 4 has deleted rounds, and deltas of the rule's state. Version 5
-has `Evidence.aggregate_estimate` in the audited rule's state."""
+has `Evidence.aggregate_estimate` in the audited rule's state, and version 6 `Evidence.aggregate_error`."""
 
 
 class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):

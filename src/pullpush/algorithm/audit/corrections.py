@@ -12,7 +12,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import AuditInputs
-from pullpush.algorithm.audit.state import CORRECTION_SKETCH_SIZE, AggregateEstimate, Audit, AuditState, Histories
+from pullpush.algorithm.audit.state import (
+    CORRECTION_SKETCH_SIZE,
+    AggregateError,
+    AggregateEstimate,
+    Audit,
+    AuditState,
+    Evidence,
+    Histories,
+)
 from pullpush.algorithm.consensus import MAX_RESIDUAL_GROWTH, MIN_RATE_FRACTION
 from pullpush.algorithm.kernels import Doubles, Floats, Indices, Matrix, compile_kernel
 from pullpush.algorithm.settings import ResolvedSettings
@@ -162,6 +170,19 @@ def update_corrections(
     return ExpectedCorrections(expected, scales, gain_ratios, AggregateEstimate(aggregate, max_norms))
 
 
+def _scale_errors(gains: Doubles, errors: Floats) -> Floats:
+    changes: Floats = np.clip(gains[..., None] * errors, -_MAX_VALUE, _MAX_VALUE).astype(np.float32)
+    return changes
+
+
+def compute_expected_correction(evidence: Evidence, index: int) -> Floats:
+    """Returns the sketch of the drift correction of contribution `index` after the round of `evidence`."""
+    correction: Floats = evidence.corrections[index].copy()
+    if error := evidence.aggregate_error:
+        correction += _scale_errors(error.gains[index], error.sketches)
+    return correction
+
+
 def apply_aggregate_sketch(state: AuditState, tensor_sketches: Floats) -> AuditState:
     """Returns `state` with the rounding error of its round's aggregate in the corrections. Call before the next round.
 
@@ -174,18 +195,17 @@ def apply_aggregate_sketch(state: AuditState, tensor_sketches: Floats) -> AuditS
     errors[is_unreported] = 0
     workers, histories = evidence.workers, state.histories
     gains = histories.last_gains[workers]
-    changes = np.clip(gains[:, :, None] * errors, -_MAX_VALUE, _MAX_VALUE).astype(np.float32)
     bounds = gains * (_UNREPORTED_AGGREGATE_ERROR * estimate.max_norms * is_unreported)
 
     corrections, variances = histories.corrections.copy(), histories.correction_variances.copy()
-    corrections[workers] += changes
+    corrections[workers] += _scale_errors(gains, errors)
     variances[workers] = np.minimum(variances[workers] + np.square(bounds), _MAX_VALUE)
     widenings = 1 + np.sqrt(np.square(evidence.correction_scales * bounds).sum(axis=1, keepdims=True))
     evidence = replace(
         evidence,
-        corrections=evidence.corrections + changes,
         correction_scales=(evidence.correction_scales / widenings).astype(np.float32),
         aggregate_estimate=None,
+        aggregate_error=AggregateError(errors, gains),
     )
     histories = replace(histories, corrections=corrections, correction_variances=variances)
     return replace(state, histories=histories, newest_evidence=evidence)

@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from pullpush.algorithm.audit.corrections import compute_expected_correction
 from pullpush.algorithm.audit.inputs import Mask, draw_uniform
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.state import Audit, AuditState, Evidence, Status, copy_table, has_recent_failure
@@ -30,7 +31,7 @@ def _create_audit(evidence: Evidence, index: int, policy: AuditPolicy, *, is_sus
         biases=evidence.biases[index].copy(),
         resemblance=float(evidence.resemblances[index]),
         is_tensor_filtered=bool(evidence.is_tensor_filtered[index]),
-        correction=evidence.corrections[index].copy(),
+        correction=compute_expected_correction(evidence, index),
         correction_scales=evidence.correction_scales[index].copy(),
         probe=evidence.probes.get(int(evidence.workers[index])) if is_suspect else None,
     )

@@ -120,6 +120,15 @@ class AggregateEstimate(Struct, frozen=True):
     """By tensor: the weighted sum of the uploads' norms, which bounds the norms of the aggregate and the site sums."""
 
 
+class AggregateError(Struct, frozen=True):
+    """The rounding error of a round's aggregate, which every worker's correction absorbs."""
+
+    sketches: Floats
+    """[tensor, CORRECTION_SKETCH_SIZE]"""
+    gains: Doubles
+    """[contribution, tensor]: the factor by which a correction absorbs `sketches`."""
+
+
 class Evidence(Struct, frozen=True, kw_only=True):
     """The data for later verdicts on one round. Row i of each array belongs to contribution i."""
 
@@ -135,7 +144,7 @@ class Evidence(Struct, frozen=True, kw_only=True):
     resemblances: Doubles
     is_tensor_filtered: Mask
     corrections: Floats
-    """The expected sketch of the drift correction after this round."""
+    """The expected sketch of the drift correction after this round, without `aggregate_error`."""
     correction_scales: Floats
     """[contribution, tensor]: the factor that converts an error of `corrections` to units of the tolerance."""
     probes: dict[int, Probe]
@@ -144,6 +153,8 @@ class Evidence(Struct, frozen=True, kw_only=True):
     """
     aggregate_estimate: AggregateEstimate | None = None
     """The estimate that `corrections` contain in place of the rounded aggregate, until `apply_aggregate_sketch`."""
+    aggregate_error: AggregateError | None = None
+    """Added only to an audited row of `corrections`, so that the state's delta need not send that array again."""
 
 
 class Audit(Struct, frozen=True, kw_only=True):
