@@ -75,6 +75,36 @@ def test_worker_repeats_its_round_after_min_local_steps_is_raised(tmp_path):
             assert worker.finish_round(8, 1.0).is_included
 
 
+def test_lower_min_local_steps_reaches_the_open_round(tmp_path):
+    """HANG-1004"""
+    run = RunSettings(rounds=2, local_steps=10, min_local_steps=8, deadline_seconds=0.001)
+    with start_array_cluster(tmp_path, TENSORS, run) as servers:
+        path = servers.config.path
+        with pullpush.ArrayWorker(TENSORS, path, index=0) as worker:
+            worker.begin_round()
+            wait_until(lambda: worker.is_round_over(8))
+            assert not worker.is_round_over(2)
+            path.write_text(path.read_text().replace("min_local_steps = 8", "min_local_steps = 2"))
+            wait_until(lambda: worker.is_round_over(2))
+            while not worker.finish_round(2, 1.0).is_included:  # The aggregator may learn the change after the worker.
+                worker.begin_round()
+            assert worker.begin_round().min_local_steps == 2
+
+
+def test_changed_deadline_reaches_the_open_round(tmp_path):
+    """HANG-1004"""
+    run = RunSettings(rounds=2, local_steps=10, quorum=1, deadline_seconds=3600.0)
+    with (
+        start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as servers,
+        pullpush.ArrayWorker(TENSORS, servers.config.path, index=0) as worker,
+    ):
+        path = servers.config.path
+        worker.begin_round()
+        for old_seconds, new_seconds in ((3600.0, 0.001), (0.001, 3600.0)):
+            path.write_text(path.read_text().replace(f"seconds = {old_seconds}", f"seconds = {new_seconds}"))
+            wait_until(lambda: worker.is_round_over(5) == (new_seconds < 1))  # noqa: B023 - called at once
+
+
 def test_verify_reports_damage_on_every_live_replica(cluster, tmp_path):
     operator = shutil.copytree(tmp_path / "run", tmp_path / "operator", ignore=shutil.ignore_patterns("data"))
     wait_until(lambda: len(list(tmp_path.glob("run/data/*/rounds/00000005.record"))) == 3)

@@ -7,10 +7,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.protocol.lateness import GRACE_FRACTION
 from pullpush.protocol.messages import Refusal
 from pullpush.server.coordinator.exchange import find_slow_sites
 from pullpush.server.coordinator.placement import place_slices
-from pullpush.server.coordinator.round_state import GRACE_FRACTION, RESEND_SECONDS, RoundState, estimate_deadline
+from pullpush.server.coordinator.round_state import RESEND_SECONDS, RoundState, estimate_deadline
 from tests.server.builders import create_config, create_header, create_receipt, create_slicing, list_live_aggregators
 
 SLICING = create_slicing()
@@ -89,6 +90,17 @@ def test_inherited_deadline_is_shortened_only_once_a_majority_delivered():
     for now in (2, 3):
         state.shorten_inherited_deadline(now)
         assert state.deadline_at == pytest.approx(2 + RESEND_SECONDS + 0.01 * DEADLINE)
+
+
+@pytest.mark.parametrize(("old_seconds", "new_seconds"), [(3600, 2), (2, 3600), (None, 2), (3600, None)])
+def test_changed_fixed_deadline_applies_to_the_open_round(old_seconds, new_seconds):
+    """HANG-1004"""
+    state = open_round(create_config(deadline_seconds=old_seconds))
+    deliver(state, range(19), 1)
+    state.config = create_config(deadline_seconds=new_seconds)
+    assert not check_seal(state, 1.5).should_seal
+    assert state.deadline_at == (new_seconds or DEADLINE)
+    assert check_seal(state, 1.2 * state.deadline_at).should_seal
 
 
 def test_a_minority_cannot_stretch_the_deadline():

@@ -1,27 +1,110 @@
-"""Workers stop in turn, over the time that their aggregators need for all uploads."""
+"""When workers stop. Simulated fleets run the real estimators in a closed loop, on a mock clock."""
 
+import asyncio
+import math
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from pullpush.server.aggregator.upload_window import UploadWindow
+from pullpush.protocol.lateness import MAX_MISS_COUNT, compute_grace_seconds
+from pullpush.server.aggregator import upload_window
+from pullpush.server.aggregator.upload_window import TimedUpload, UploadWindow, estimate_window
 from pullpush.worker import round_timer
-from pullpush.worker.round_timer import RoundTimer, compute_upload_position
+from pullpush.worker.round_timer import RoundTimer, UploadSample, compute_upload_position
+
+DEADLINE = 20.0
+COMMIT_SECONDS = 0.05
 
 
-def find_stop_time(monkeypatch, position, uploads, *, is_staggered=True):
-    """`uploads` are the earlier rounds' pairs of the upload's duration and the window."""
+@pytest.fixture
+def clock(monkeypatch):
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    monkeypatch.setattr(round_timer, "time", clock)
+    for module in (round_timer, upload_window):
+        monkeypatch.setattr(module, "time", clock)
+    return clock
+
+
+def find_stop_time(clock, timer, position=0.0, expected_seal_at=math.inf, step_seconds=0.0):
+    """Starts a round at the time 0, and returns when `timer` ends it."""
+    clock.now = low = 0.0
+    timer.start_round(None, position, expected_seal_at)
+    high = DEADLINE
+    for _ in range(20):
+        clock.now = (low + high) / 2
+        low, high = (low, clock.now) if timer.is_upload_due(DEADLINE, step_seconds) else (clock.now, high)
+    return high
+
+
+def create_timer(clock, upload_seconds, window_seconds=0.0, *, is_staggered=True):
     timer = RoundTimer(is_staggered=is_staggered)
-    for seconds, window_seconds in uploads:
-        timer.is_upload_due(20.0)
-        timer.add_upload(seconds, window_seconds)
-    timer.start_round(None, position)
-    while not timer.is_upload_due(20.0):
-        clock.now += 0.001
-    return pytest.approx(clock.now, abs=0.002)
+    for seconds in upload_seconds:
+        find_stop_time(clock, timer)
+        timer.finish_round(UploadSample(seconds, 1.0, window_seconds), is_late=False)
+    return timer
+
+
+def simulate_slow_worker(clock, upload_seconds, others_seconds):
+    """Returns each round's stop time, or None for a miss. The other workers deliver after `others_seconds`."""
+    timer, stops, miss_count, sealed_at = RoundTimer(is_staggered=True), [], 0, math.inf
+    for seconds in upload_seconds:
+        stopped_at = find_stop_time(clock, timer, expected_seal_at=sealed_at)
+        last_at = DEADLINE + compute_grace_seconds(DEADLINE) if miss_count < MAX_MISS_COUNT else 0
+        sealed_at = max(others_seconds, min(stopped_at + seconds, last_at))
+        is_late = stopped_at + seconds > sealed_at
+        elapsed_seconds = min(seconds, sealed_at + COMMIT_SECONDS - stopped_at)
+        sample = UploadSample(elapsed_seconds, float(elapsed_seconds == seconds), None)
+        timer.finish_round(sample if elapsed_seconds > 0 else None, is_late=is_late)
+        miss_count = miss_count + 1 if is_late else 0
+        stops.append(None if is_late else stopped_at)
+    return stops
+
+
+def share_link(stops, link_seconds):
+    """Returns the delivery times of uploads that begin at `stops`, and share a link for `link_seconds` in total."""
+    remaining, deliveries, now = np.full(len(stops), link_seconds / len(stops)), np.full(len(stops), np.inf), 0.0
+    while np.isinf(deliveries).any():
+        is_active = (stops <= now) & np.isinf(deliveries)
+        next_at = stops[stops > now].min(initial=np.inf)
+        if is_active.any():
+            next_at = min(next_at, now + remaining[is_active].min() * is_active.sum())
+            remaining[is_active] -= (next_at - now) / is_active.sum()
+        now = next_at
+        deliveries[is_active & (remaining < 1e-9)] = now
+    return deliveries
+
+
+def measure_round(clock, window, round_number, starts, ends):
+    """Passes uploads with these times through `window`, in the order of their events."""
+
+    async def upload_all():
+        futures, tasks = [asyncio.Future() for _ in starts], []
+        events = [(at, False, i) for i, at in enumerate(starts)] + [(at, True, i) for i, at in enumerate(ends)]
+        for clock.now, is_end, worker in sorted(events):
+            if is_end:
+                header = SimpleNamespace(round=round_number)
+                futures[worker].set_result(SimpleNamespace(header=header, worker=worker, slice_index=0))
+            else:
+                tasks.append(asyncio.create_task(window.measure_upload(futures[worker], 1000)))
+            await asyncio.sleep(0)
+        await asyncio.gather(*tasks)
+
+    asyncio.run(upload_all())
+
+
+def simulate_site(clock, link_seconds, worker_count=24):
+    """Returns each round's stop and delivery times. `link_seconds` has each round's time for all uploads."""
+    timers, window, rounds = [RoundTimer(is_staggered=True) for _ in range(worker_count)], UploadWindow(), []
+    for number, seconds in enumerate(link_seconds):
+        positions = [compute_upload_position(index, number) for index in range(worker_count)]
+        stops = np.array([find_stop_time(clock, *arguments) for arguments in zip(timers, positions, strict=True)])
+        deliveries = share_link(stops, seconds)
+        measure_round(clock, window, number, stops, deliveries)
+        for timer, duration, delivered_at in zip(timers, deliveries - stops, deliveries, strict=True):
+            is_late = delivered_at > DEADLINE + compute_grace_seconds(DEADLINE)
+            timer.finish_round(UploadSample(duration, 1.0, window.seconds), is_late=is_late)
+        rounds.append((stops, deliveries))
+    return rounds
 
 
 def test_positions_spread_over_a_host_and_rotate():
@@ -31,37 +114,91 @@ def test_positions_spread_over_a_host_and_rotate():
 
 
 @pytest.mark.parametrize(
-    ("position", "window_seconds", "expected"),
-    [(0.0, 2.0, 19.9), (0.5, 2.0, 18.9), (1.0, 0.0, 19.9), (1.0, 99.0, 17.5)],
+    ("position", "window_seconds", "is_staggered", "expected_lead_seconds"),
+    [
+        (1.0, 0.0, True, 0.4),
+        (0.0, 2.0, True, 0.4),
+        (0.5, 2.0, True, 0.4 + 0.8),
+        (0.0, 6.0, True, 6 - 2.4),
+        (1.0, 6.0, True, 6),
+        (0.0, 6.0, False, 6),
+        (1.0, 6.0, False, 6),
+        (1.0, 99.0, True, 10),
+    ],
 )
-def test_stop_precedes_the_deadline_by_a_bounded_part_of_the_window(monkeypatch, position, window_seconds, expected):
-    assert find_stop_time(monkeypatch, position, [(0.1, window_seconds)]) == expected
+def test_stops_are_spread_within_a_limit_and_the_remaining_queue_is_reserved(
+    clock, position, window_seconds, is_staggered, expected_lead_seconds
+):
+    timer = create_timer(clock, [0.4], window_seconds, is_staggered=is_staggered)
+    assert DEADLINE - find_stop_time(clock, timer, position) == pytest.approx(expected_lead_seconds, abs=1e-3)
 
 
-@pytest.mark.parametrize(("window_seconds", "expected"), [(0.0, 18.5), (2.0, 19.9)])
-def test_earlier_time_in_the_queue_is_not_reserved_again(monkeypatch, window_seconds, expected):
-    assert find_stop_time(monkeypatch, 0.0, [(seconds, window_seconds) for seconds in (0.1, 1.5, 1.6)]) == expected
+@pytest.mark.parametrize("others_seconds", [DEADLINE - 0.3, DEADLINE / 2])
+@pytest.mark.parametrize("upload_seconds", [1.5, 4.5, 8.5])
+@pytest.mark.parametrize("earlier_count", [0, 4])
+def test_worker_with_a_slow_uplink_returns_and_stays(clock, earlier_count, upload_seconds, others_seconds):
+    """HANG-1071"""
+    stops = simulate_slow_worker(clock, [0.01] * earlier_count + [upload_seconds] * 12, others_seconds)
+    assert stops[-5:] == pytest.approx([DEADLINE - upload_seconds] * 5, abs=1e-3)
 
 
-def test_time_in_the_queue_stays_reserved_as_far_as_the_stops_are_not_spread(monkeypatch):
-    uploads = [(seconds, 9.0) for seconds in (0.1, 8.0, 9.0)]
-    assert find_stop_time(monkeypatch, 0.0, uploads) == 20 - (8 - 2.4)
-    assert find_stop_time(monkeypatch, 1.0, uploads, is_staggered=False) == 20 - 8
+def test_upload_of_over_half_a_round_is_delivered(clock):
+    assert simulate_slow_worker(clock, [14.0] * 12, DEADLINE)[-5:] == pytest.approx([DEADLINE - 14] * 5, abs=1e-3)
 
 
-def test_window_follows_the_link_despite_bursts_and_slow_senders():
+@pytest.mark.parametrize("outage_round_count", [1, 6])
+def test_reserve_recovers_with_the_first_complete_upload(clock, outage_round_count):
+    stops = simulate_slow_worker(clock, [0.1] * 3 + [math.inf] * outage_round_count + [0.1] * 2, DEADLINE)
+    assert stops[-1] == pytest.approx(DEADLINE - 0.1, abs=1e-3)
+
+
+def test_pause_during_an_upload_costs_a_tenth_of_the_next_round(clock):
+    timer = create_timer(clock, [0.1] * 3)
+    timer.finish_round(UploadSample(1000.0, 0.0, None), is_late=True)
+    assert find_stop_time(clock, timer) == pytest.approx(0.9 * DEADLINE - 0.2, abs=1e-3)
+
+
+@pytest.mark.parametrize(("step_seconds", "expected_lead_seconds"), [(0.5, 0.0), (2.0, 1.4)])
+def test_step_that_would_end_after_the_grace_period_is_not_begun(clock, step_seconds, expected_lead_seconds):
+    stopped_at = find_stop_time(clock, RoundTimer(is_staggered=True), step_seconds=step_seconds)
+    assert DEADLINE - stopped_at == pytest.approx(expected_lead_seconds, abs=1e-3)
+
+
+def test_projection_includes_the_first_measured_setup(clock):
+    timer = RoundTimer(is_staggered=True)
+    timer.start_round(clock.now - 0.5, 0.0, math.inf)
+    assert timer.project_round_seconds(10.0) == 10.5
+
+
+@pytest.mark.parametrize("link_seconds", [0.4, 1.7])
+def test_mean_wait_is_shorter_than_the_time_that_the_link_needs(clock, link_seconds):
+    for stops, deliveries in simulate_site(clock, [link_seconds] * 12)[-4:]:
+        assert deliveries.max() - stops.mean() < 0.75 * link_seconds
+
+
+def test_stops_return_to_the_deadline_after_a_congestion(clock):
+    """OTHER-1071"""
+    rounds = simulate_site(clock, [0.01] * 3 + [2.0] * 4 + [0.01] * 4)
+    assert rounds[6][0].min() < DEADLINE - 1
+    assert rounds[-1][0].min() > DEADLINE - 0.05
+
+
+def test_saturated_site_delivers_within_the_grace_period(clock):
+    """OTHER-1073"""
+    for _, deliveries in simulate_site(clock, [6.0] * 20)[6:]:
+        assert deliveries.max() < DEADLINE + compute_grace_seconds(DEADLINE)
+
+
+def test_window_follows_the_link_despite_a_burst_and_slow_senders():
+    queued = [TimedUpload(i / 100, (i + 1) / 100, 1000) for i in range(70)]
+    burst = [TimedUpload(5.0, 5.001, 1000)] * 20
+    slow = [TimedUpload(-50.0, 50.0, 1000)] * 10
+    assert estimate_window(queued + burst + slow) == pytest.approx(1.0)
+
+
+def test_window_excludes_idle_time_and_a_single_slow_round(clock):
     window = UploadWindow()
-    for round_number, byte_count in ((1, 200_000_000), (1, 200_000_000), (2, 1)):
-        window.add_slice(round_number, byte_count)
-    assert window.get_seconds() == 0
-    for byte_count in [25e6] * 10 + [150e6] + [100] * 20 + [0] * 100:
-        window.add_sample(int(byte_count), 0.1)
-    assert window.get_seconds() == pytest.approx(0.9 * 1.6)
-
-
-def test_paused_aggregator_of_a_small_model_has_no_large_window():
-    window = UploadWindow()
-    window.add_sample(100, 5.0)
-    for round_number in (1, 2):
-        window.add_slice(round_number, 500_000)
-    assert 0 < window.get_seconds() < 0.02
+    starts = np.arange(8.0)
+    for number, seconds in enumerate([0.01, 0.01, 0.9, 0.01, 0.01]):
+        measure_round(clock, window, number, starts, starts + seconds)
+        assert window.seconds == pytest.approx(0.08 if number >= 2 else 0)

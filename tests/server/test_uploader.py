@@ -34,16 +34,18 @@ def test_retries_back_off_only_after_a_duplicate_refusal(reasons, expected_delay
         asyncio.run(uploader._send_slice("aggregator-0", create_header(), 0, np.zeros(4, np.uint8)))
     assert [call.args[0] for call in sleep.call_args_list] == pytest.approx(expected_delays)
     assert uploader.refusal is None
-    assert list(uploader.acknowledged_at) == [0]
-    assert uploader.window_seconds == 0.5
+    assert {index: entry.window_seconds for index, entry in uploader._acknowledgements.items()} == {0: 0.5}
 
 
+@pytest.mark.parametrize("is_answered", [True, False])
 @pytest.mark.parametrize(("incarnation", "generation", "expected_count"), [("a", 0, 1), ("b", 0, 2), ("a", 1, 2)])
-def test_new_leader_causes_an_upload_only_if_the_aggregator_dropped_the_slice(incarnation, generation, expected_count):
+def test_new_leader_causes_an_upload_only_if_the_aggregator_dropped_the_slice(
+    incarnation, generation, expected_count, is_answered
+):
     """OTHER-1"""
     connection = mock.MagicMock(error=None, site="a", changed=Signal())
     response = connection.transport.request.return_value.__aenter__.return_value
-    response.read = mock.AsyncMock(return_value=msgspec.msgpack.encode(0.0))
+    response.read = mock.AsyncMock(return_value=msgspec.msgpack.encode(0.0)) if is_answered else asyncio.Future
 
     async def announce(incarnation, generation):
         placement = Placement({"a": ["aggregator-0"]}, ["aggregator-0"], {"aggregator-0": incarnation})
@@ -62,3 +64,29 @@ def test_new_leader_causes_an_upload_only_if_the_aggregator_dropped_the_slice(in
 
     asyncio.run(change_leader())
     assert connection.transport.request.call_count == expected_count
+
+
+def test_cancelled_upload_reports_its_acknowledged_bytes():
+    """HANG-1071"""
+    connection = mock.MagicMock(error=None, site="a", changed=Signal())
+    names = ["aggregator-0", "aggregator-1"]
+    connection.get_placement.return_value = Placement({"a": names}, names, dict.fromkeys(names, "a"))
+
+    @contextlib.asynccontextmanager
+    async def request(name, *arguments, **options):
+        if name == names[1]:
+            await asyncio.Future()
+        yield SimpleNamespace(read=mock.AsyncMock(return_value=msgspec.msgpack.encode(0.5)))
+
+    async def upload_first_slice():
+        connection.transport.request = request
+        uploader = Uploader(connection)
+        payloads = [np.zeros(size, np.uint8) for size in (3, 1)]
+        uploads = [asyncio.create_task(uploader.upload_slice(create_header(), *entry)) for entry in enumerate(payloads)]
+        for _ in range(20):
+            await asyncio.sleep(0)
+        assert all(upload.cancel() for upload in uploads)
+        return await uploader.measure_contribution(0.0)
+
+    sample = asyncio.run(upload_first_slice())
+    assert (sample.acknowledged_fraction, sample.window_seconds) == (0.75, 0.5)

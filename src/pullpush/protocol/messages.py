@@ -60,6 +60,10 @@ class Announcement(Struct, frozen=True, kw_only=True):
     placement: Placement
     remaining_seconds: float | None = None
     """Time until contributions are due; None while there is no deadline."""
+    fixed_deadline_seconds: float | None = None
+    """The `run.deadline_seconds` behind `remaining_seconds`. Only a change of it postpones a worker's deadline."""
+    min_local_steps: int | None = None
+    """The open round's `run.min_local_steps`."""
     attempt: str | None = None
     """Set once the round is sealed, so that workers can prefetch the aggregate."""
     revoked: frozenset[int] = frozenset()

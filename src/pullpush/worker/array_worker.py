@@ -45,7 +45,7 @@ from pullpush.worker.environment import (
 )
 from pullpush.worker.pauses import PauseTracker
 from pullpush.worker.round_arrays import Outcome, Round, RoundArrays, create_round
-from pullpush.worker.round_timer import RoundTimer, compute_upload_position
+from pullpush.worker.round_timer import RoundTimer, UploadSample, compute_upload_position
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
 from pullpush.worker.views import ViewDict
@@ -83,6 +83,7 @@ class ArrayWorker:
     audit: AuditLink | None = None
     """The link to the auditors; None unless the run is audited."""
     _correction_files: CorrectionFiles | None = None
+    _min_local_steps: int
 
     @record_wait("idle")
     def __init__(
@@ -203,9 +204,11 @@ class ArrayWorker:
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
             self._set_gain_factor(self._thread.run(self._connection.join_run()).membership)
         is_consecutive = self._round is not None and self._round.number == head.round
+        announced_at = self._connection.opened_at if is_consecutive else None
         position = compute_upload_position(self.index, head.round)
-        self._timer.start_round(self._connection.opened_at if is_consecutive else None, position)
+        self._timer.start_round(announced_at, position, self._connection.expected_seal_at)
         self._pauses.start_round(self._timer.started_at)
+        self._lower_min_local_steps()
         self._local_steps = head.next_local_steps or self.config.run.local_steps
         if self._uploader.refusal == "wrong-steps":
             self._local_steps = max(self._local_steps, self._min_local_steps)
@@ -233,7 +236,10 @@ class ArrayWorker:
         if step_count >= self._local_steps or self._is_superseded():
             return True
         due_at = self._pauses.extend_deadline(self._connection.due_at)
-        return self._timer.is_upload_due(due_at) and step_count >= self._min_local_steps
+        if not self._timer.is_upload_due(due_at, self._pauses.predict_step_seconds()):
+            return False
+        self._lower_min_local_steps()
+        return step_count >= self._min_local_steps
 
     @record_wait("training")
     def finish_round(
@@ -274,13 +280,14 @@ class ArrayWorker:
         # Contribute: encode and upload the update, unless the round was committed during the local steps.
         header = None
         refusal = None
+        sample = None
         if not self._is_superseded():
             self.arrays.record_work(current, step_count, learning_rate_sums)
             header = self._create_header(current, step_count, train_seconds, schedule_digest)
             header = replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count, replay=replay)
             header = replace(header, metrics=metrics or {}, average_keys=self.arrays.average_keys)
-            refusal = self._upload_until_commit(header, on_encoded)
-            self._timer.add_upload(self.milestones["delivered"] - stopped_at, self._uploader.window_seconds)
+            sample = self._upload_until_commit(header, stopped_at, on_encoded)
+            refusal = self._uploader.refusal
         if refusal == "non-finite":
             self._consensus.reset()
             if self._correction_files:
@@ -289,7 +296,7 @@ class ArrayWorker:
             return Outcome(False, refusal)
         if header and self._is_step_minimum_outdated(header):
             config = self._thread.run(self._connection.join_run()).membership.apply_to(self.config)
-            self._min_local_steps: int = max(config.min_local_steps, step_count + 1)
+            self._min_local_steps = max(config.min_local_steps, step_count + 1)
             if not self._wait_for_sealed_attempt(header):
                 self._consensus.reset()
                 return Outcome(False, refusal)
@@ -297,6 +304,8 @@ class ArrayWorker:
         # Apply: download the committed aggregate, make the outer step and verify the model hash.
         announcement = self._thread.run(self._connection.wait_for_head(current.number))
         is_included = header is not None and announcement.sealed_nonce == header.nonce
+        is_late = not is_included and refusal in (None, "late")
+        self._timer.finish_round(sample if is_included or is_late else None, is_late=is_late)
         if is_included:
             self._check_schedule(announcement)
         if header and is_included and self.audit:
@@ -391,6 +400,11 @@ class ArrayWorker:
     def _send_report(self, report: WorkerReport) -> None:
         self._thread.run(self._connection.send_report(report))
 
+    def _lower_min_local_steps(self) -> None:
+        """Adopts the announced `min_local_steps` if it is lower. `finish_round` learns a higher one from a refusal."""
+        if (announcement := self._connection.announcement) and announcement.min_local_steps:
+            self._min_local_steps = min(self._min_local_steps, announcement.min_local_steps)
+
     def _is_step_minimum_outdated(self, header: ContributionHeader) -> bool:
         """Returns whether the servers refused a step count that `is_round_over` allows."""
         is_allowed = self.min_local_steps <= header.steps < self.config.run.local_steps
@@ -437,8 +451,10 @@ class ArrayWorker:
             schedule_digest=schedule_digest,
         )
 
-    def _upload_until_commit(self, header: ContributionHeader, on_encoded: Callable[[], None] | None) -> str | None:
-        """Offers the update until the round is committed or the update is non-finite. Returns any refusal's reason."""
+    def _upload_until_commit(
+        self, header: ContributionHeader, stopped_at: float, on_encoded: Callable[[], None] | None
+    ) -> UploadSample:
+        """Offers the update until the round is committed or the update is non-finite."""
         uploader = self._uploader
         uploader.begin_contribution()
         uploads = []
@@ -466,6 +482,6 @@ class ArrayWorker:
                 upload.cancel()
         if uploader.error:
             raise uploader.error
-        is_delivered = len(uploader.acknowledged_at) == len(uploads)
-        self.milestones["delivered"] = max(uploader.acknowledged_at.values()) if is_delivered else time.monotonic()
-        return uploader.refusal
+        sample = self._thread.run(uploader.measure_contribution(stopped_at))
+        self.milestones["delivered"] = stopped_at + sample.seconds
+        return sample

@@ -29,6 +29,10 @@ class PauseTracker:
         self._was_slow = False
         self.start_round(0.0)
 
+    def predict_step_seconds(self) -> float:
+        """Returns the usual duration of a step, or 0 before there are enough samples."""
+        return statistics.median(self._step_seconds) if len(self._step_seconds) >= _MIN_STEP_SAMPLE_COUNT else 0.0
+
     def start_round(self, now: float) -> None:
         """Records that the local steps begin."""
         self.paused_seconds = 0.0

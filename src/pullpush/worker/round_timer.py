@@ -1,14 +1,24 @@
-"""Estimates when a worker must stop its local steps, and how long it needs for a round."""
+"""Estimates when a worker must stop its local steps, and how long it needs for a round.
+
+See journal/staggered-stops.md.
+"""
 
 import math
 import statistics
 import time
 from collections import deque
+from typing import NamedTuple
+
+from pullpush.protocol.lateness import MAX_MISS_COUNT, compute_grace_seconds
 
 MAX_STAGGER_FRACTION = 0.12
 """The largest fraction of a round over which the workers' stops are spread. The mean worker loses half of this fraction
-of its steps: see journal/staggered-stops.md.
+of its steps.
 """
+WINDOW_FACTOR = 0.9
+"""Staggered uploads arrive a little faster than the measured rate, so that a window that is too long shrinks."""
+MISS_RESERVE_FRACTION = 0.1
+"""A missed round at most doubles the reserve and adds this fraction of the round, since its cause may be a pause."""
 _SAMPLE_COUNT = 3
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 _MAX_PROJECTED_SECONDS = 1e7  # The limit of a ContributionHeader.
@@ -19,6 +29,17 @@ def compute_upload_position(worker_index: int, round_number: int) -> float:
     return float((worker_index + round_number) * _GOLDEN_RATIO % 1)
 
 
+class UploadSample(NamedTuple):
+    """What a worker has observed of one contribution's upload."""
+
+    seconds: float
+    """From the last local step to the last acknowledgement, or to the commit that cancelled the upload."""
+    acknowledged_fraction: float
+    """The fraction of the contribution's bytes that aggregators have acknowledged."""
+    window_seconds: float | None
+    """The longest upload window in the acknowledgements; None if there were none."""
+
+
 class RoundTimer:
     """Keeps the recent durations of the parts of a round that are not local steps. Times are monotonic."""
 
@@ -26,41 +47,83 @@ class RoundTimer:
         self._max_stagger_fraction = MAX_STAGGER_FRACTION if is_staggered else 0.0
         self.started_at = 0.0
         """When the local steps of the open round began."""
-        self._setup_seconds = deque([0.0], maxlen=_SAMPLE_COUNT)
+        self._setup_seconds = deque[float](maxlen=_SAMPLE_COUNT)
         self._upload_seconds = deque[float](maxlen=_SAMPLE_COUNT)
-        self._expected_upload_seconds = 0.0
-        self._upload_position = 0.0
         self._window_seconds = 0.0
+        self._upload_position = 0.0
+        self._miss_count = 0
+        self._is_reserve_limited = True
+        """Whether the steps get at least half of a round. False while an upload needs more than the other half."""
+        self._expected_seal_at = math.inf
+        self._round_seconds = math.inf
+        """From `started_at` to the deadline, in the newest round with a deadline."""
+        self._reserve_seconds = 0.0
+        """The time that the last position needs from its last step to its delivery."""
         self._spread_seconds = 0.0
-        """The part of the upload window over which the stops were spread, in the newest round with a deadline."""
+        """The time over which the stops are spread."""
 
-    def start_round(self, announced_at: float | None, upload_position: float) -> None:
-        """Records that the local steps begin. `announced_at` is None if the worker missed the previous round."""
+    def start_round(self, announced_at: float | None, upload_position: float, expected_seal_at: float) -> None:
+        """Records that the local steps begin. `announced_at` is None if the worker skipped the previous round.
+
+        `expected_seal_at` is when the round will be sealed if it stays open for as long as the previous one.
+        """
         self._upload_position = upload_position
         self.started_at = time.monotonic()
         if announced_at is not None:
             self._setup_seconds.append(self.started_at - announced_at)
-        samples = self._upload_seconds or deque([0.0])
-        # Staggering removes the time in the aggregators' queues, which earlier samples include.
-        self._expected_upload_seconds = max(statistics.median_low(samples) - self._spread_seconds, min(samples))
+        # The leader waits for no worker with this many misses, so it can seal the round long before the deadline.
+        self._expected_seal_at = expected_seal_at if self._miss_count >= MAX_MISS_COUNT else math.inf
+        self._plan_stop()
 
-    def add_upload(self, seconds: float, window_seconds: float) -> None:
-        """Records the time from the last local step to the delivery, and the aggregators' upload window."""
-        self._window_seconds = window_seconds
-        self._upload_seconds.append(seconds)
+    def finish_round(self, sample: UploadSample | None, *, is_late: bool) -> None:
+        """Records a committed round. `sample` is None if the worker uploaded nothing, or was refused."""
+        self._miss_count = self._miss_count + 1 if is_late else 0
+        if sample is None:
+            return
+        if sample.window_seconds is not None:
+            self._window_seconds = sample.window_seconds
+        if is_late:
+            # A cancelled upload gives only a lower bound. It replaces the earlier samples, which would outvote it.
+            seconds = sample.seconds / max(sample.acknowledged_fraction, 0.5)
+            seconds = min(seconds, 2 * self._reserve_seconds + MISS_RESERVE_FRACTION * self._round_seconds)
+            self._upload_seconds = deque([max(seconds, self._reserve_seconds)], maxlen=_SAMPLE_COUNT)
+        else:
+            self._upload_seconds.append(sample.seconds)
+        is_over_limit = self._reserve_seconds > self._round_seconds / 2
+        self._is_reserve_limited = not is_over_limit or (self._is_reserve_limited and not is_late)
 
-    def is_upload_due(self, due_at: float) -> bool:
+    def is_upload_due(self, due_at: float, step_seconds: float = 0.0) -> bool:
         """Returns whether to upload now, to deliver at this worker's turn by `due_at`.
 
-        Steps get at least half the time.
+        A further step would take `step_seconds`, and may use the grace period.
         """
-        round_seconds = due_at - self.started_at
-        if 0 < round_seconds < math.inf:
-            self._spread_seconds = min(self._window_seconds, self._max_stagger_fraction * round_seconds)
-        stagger_seconds = self._upload_position * self._spread_seconds
-        return time.monotonic() >= due_at - min(self._expected_upload_seconds + stagger_seconds, round_seconds / 2)
+        if self._expected_seal_at < math.inf:
+            due_at = min(due_at, self._expected_seal_at)
+            due_at -= compute_grace_seconds(due_at - self.started_at)
+        if due_at == math.inf:
+            return False
+        if (round_seconds := due_at - self.started_at) <= 0:
+            return True
+        if round_seconds != self._round_seconds:
+            self._round_seconds = round_seconds
+            self._plan_stop()
+        lead_seconds = self._reserve_seconds + self._upload_position * self._spread_seconds
+        if self._is_reserve_limited:
+            lead_seconds = min(lead_seconds, round_seconds / 2)
+        lead_seconds += max(step_seconds - compute_grace_seconds(round_seconds), 0.0)
+        return time.monotonic() >= due_at - lead_seconds
 
     def project_round_seconds(self, compute_seconds: float) -> float:
         """Returns the time from an announcement to the delivery, if the local steps take `compute_seconds`."""
-        seconds = statistics.median_low(self._setup_seconds) + compute_seconds + self._expected_upload_seconds
+        seconds = statistics.median_low(self._setup_seconds or [0.0]) + compute_seconds + self._reserve_seconds
         return min(seconds, _MAX_PROJECTED_SECONDS)
+
+    def _plan_stop(self) -> None:
+        samples = self._upload_seconds or deque([0.0])
+        # A worker's bytes arrive over the duration of its upload, which spreads them already. Only half of that is
+        # subtracted, since even the shortest sample may include a queue.
+        spread_seconds = max(WINDOW_FACTOR * self._window_seconds - min(samples) / 2, 0.0)
+        max_seconds = self._max_stagger_fraction * self._round_seconds if self._max_stagger_fraction else 0.0
+        self._spread_seconds = min(spread_seconds, max_seconds)
+        # The last position waits for the part of the window over which the stops are not spread.
+        self._reserve_seconds = max(statistics.median_low(samples), self._window_seconds - self._spread_seconds)

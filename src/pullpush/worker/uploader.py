@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from typing import NamedTuple
 
 import msgspec
 
@@ -12,11 +13,17 @@ from pullpush.protocol import routes
 from pullpush.protocol.messages import ContributionHeader
 from pullpush.transport.client import CONTRIBUTION_HEADER
 from pullpush.worker.connection import Connection
+from pullpush.worker.round_timer import UploadSample
 from pullpush.worker.transfers import TransferSlots
 
 _FINAL_REFUSALS = ("non-finite", "wrong-run", "wrong-parent", "wrong-size", "wrong-steps", "late", "revoked")
 _UPLOAD_RETRY_SECONDS = 3 * RETRY_SECONDS
 _MAX_DUPLICATE_RETRY_SECONDS = 5.0
+
+
+class _Acknowledgement(NamedTuple):
+    received_at: float
+    window_seconds: float
 
 
 class Uploader:
@@ -29,24 +36,32 @@ class Uploader:
         """Why the current contribution is refused. A final reason stays; the next acknowledgement clears any other."""
         self.error: Exception | None = None
         """An unexpected exception that ended an upload."""
-        self.acknowledged_at: dict[int, float] = {}
-        """The time of each slice's first acknowledgement."""
-        self.window_seconds = 0.0
-        """The longest upload window that an aggregator has reported for the current contribution."""
+        self._byte_counts: dict[int, int] = {}
+        self._acknowledgements: dict[int, _Acknowledgement] = {}
+        """Each slice's first acknowledgement."""
 
     def begin_contribution(self) -> None:
         """Forgets the previous contribution, whose uploads must be cancelled."""
         self.refusal = None
         self.error = None
-        self.acknowledged_at = {}
-        self.window_seconds = 0.0
+        self._byte_counts = {}
+        self._acknowledgements = {}
+
+    async def measure_contribution(self, stopped_at: float) -> UploadSample:
+        """Returns the progress of the current contribution, whose last local step ended at `stopped_at`."""
+        acknowledgements = self._acknowledgements
+        byte_count = sum(self._byte_counts[index] for index in acknowledgements)
+        fraction = byte_count / max(sum(self._byte_counts.values()), 1)
+        ended_at = max(entry.received_at for entry in acknowledgements.values()) if fraction == 1 else time.monotonic()
+        window_seconds = max((entry.window_seconds for entry in acknowledgements.values()), default=None)
+        return UploadSample(ended_at - stopped_at, fraction, window_seconds)
 
     async def upload_slice(self, header: ContributionHeader, index: int, payload: Bytes) -> None:
         """Uploads a slice, and again whenever its aggregator changes or drops it. Cancel it after the commit."""
         connection = self._connection
         if connection.error:  # A duplicate worker's slice would keep the other process's contribution out.
             raise connection.error
-        answered_target: tuple[str, str, int] | None = None
+        self._byte_counts[index] = len(payload)
 
         def get_target() -> tuple[str, str, int] | None:
             """Returns the aggregator, its incarnation and the generation. If any of them changes, the slice is lost."""
@@ -60,19 +75,16 @@ class Uploader:
             return announcement is not None and announcement.discarded_nonces.get(index) == header.nonce
 
         async def send_and_block(target: tuple[str, str, int]) -> object:
-            nonlocal answered_target
             while True:
-                if target == answered_target:  # A new leader first announces no placement, and then the same one.
-                    await connection.changed.wait_until(is_discarded)
-                answered_target = None
                 await self._send_slice(target[0], header, index, payload)
-                answered_target = target
                 # The aggregator may have acknowledged a repeat just before it got the order to discard the slice.
                 await connection.changed.wait_until(lambda: not is_discarded(), _MAX_DUPLICATE_RETRY_SECONDS)
+                await connection.changed.wait_until(is_discarded)
 
         while True:
             target = get_target()
-            moved = connection.changed.wait_until(lambda: get_target() != target)  # noqa: B023 - awaited right away
+            # A new leader first announces no placement and then the same one, which must not restart the upload.
+            moved = connection.changed.wait_until(lambda: get_target() not in (target, None))  # noqa: B023 - used once
             try:
                 await (race(moved, send_and_block(target)) if target else moved)
             except Exception as error:  # Reported, or a round that needs this worker would wait forever.
@@ -91,9 +103,8 @@ class Uploader:
             try:
                 async with self._slots.hold(name), transport.request(name, path, payload, headers=headers) as response:
                     window_seconds = msgspec.msgpack.decode(await response.read(), type=float)
-                self.window_seconds = max(self.window_seconds, window_seconds)
                 self._set_refusal(None)
-                self.acknowledged_at.setdefault(index, time.monotonic())
+                self._acknowledgements.setdefault(index, _Acknowledgement(time.monotonic(), window_seconds))
                 return
             except RefusedError as error:
                 self._set_refusal(error.reason)

@@ -33,7 +33,7 @@ class Admission:
     def __init__(self, service: Service, state: AggregatorState) -> None:
         self._service = service
         self._state = state
-        self.window = UploadWindow()
+        self._window = UploadWindow()
         service.add_route(routes.CONTRIBUTE, self._handle_contribute)
 
     async def _handle_contribute(self, call: Call) -> float:
@@ -46,8 +46,8 @@ class Admission:
             # A leader's order may have given the index to another host during the wait.
             self._service.get_worker_index(call, self._state.revoked)
             uploads = self._check_contribution(worker, index, header, call.request.content_length)
-            with self.window.count_upload():
-                receipt = await uploads.receive(worker, index, header, call.request.content, host)
+            upload = uploads.receive(worker, index, header, call.request.content, host)
+            receipt = await self._window.measure_upload(upload, call.request.content_length or 0)
         except RefusedError as error:
             hosts = self._service.roster.hosts
             # A host must not be able to record refusals for another host's index.
@@ -59,10 +59,9 @@ class Admission:
                 self._report_refusal(Refusal(worker, index, header.round, "truncated"))
             raise
         if receipt:
-            self.window.add_slice(header.round, call.request.content_length or 0)
             for link in self._state.links:
                 link.add_receipt(receipt)
-        return self.window.get_seconds()
+        return self._window.seconds
 
     def _report_refusal(self, refusal: Refusal) -> None:
         if self._state.uploads and refusal.slice_index in self._state.uploads.slicing.indices:

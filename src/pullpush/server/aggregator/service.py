@@ -80,7 +80,6 @@ class Aggregator(Service):
     async def run(self) -> None:
         start_task(self._corrections.remove_files_after_run())
         start_task(self._link_meter.sample_upload_rate())
-        start_task(self._admission.window.sample_uploads(self.accounts))
         while True:
             self._reads.cache.clear_if_idle()
             await asyncio.sleep(1)

@@ -1,77 +1,76 @@
 """Measures the time that an aggregator needs for a round's uploads. See journal/staggered-stops.md."""
 
-import asyncio
-import contextlib
 import time
-from collections import deque
-from collections.abc import Iterator
+from collections.abc import Awaitable, Sequence
 from typing import NamedTuple
 
-from pullpush.transport.peer_connection import WorkerAccounts
+import numpy as np
 
-MIN_QUEUE_LENGTH = 4
-"""The concurrent uploads that a sample needs. With fewer, the rate shows the offered load, not the capacity."""
-WINDOW_FACTOR = 0.9
-"""Staggered uploads arrive a little faster than the measured rate, so that an underestimate corrects itself."""
-MIN_BYTES_PER_SECOND = 25e6
-"""A lower bound on the rate, or one pause during a small model's uploads would look like a very slow link."""
-SAMPLE_SECONDS = 0.1
-_SAMPLE_COUNT = 32
+from pullpush.protocol.messages import Receipt
+
+MIN_INTERVAL_FRACTION = 0.5
+"""The fraction of a round's bytes that an interval must contain for its rate to count. A shorter interval could be the
+burst in which a paused aggregator empties its sockets.
+"""
+_INTERVAL_START_COUNT = 16
 
 
-class _Sample(NamedTuple):
-    rate: float
+class TimedUpload(NamedTuple):
+    """An acknowledged slice. The times are on a clock that runs only while an upload is in progress."""
+
+    started_at: float
+    ended_at: float
     byte_count: int
+
+
+def estimate_window(uploads: Sequence[TimedUpload]) -> float:
+    """Returns the seconds that the bytes of `uploads` take at the highest rate that the aggregator sustained for them.
+
+    An interval's rate counts only the uploads that began and ended in it, so it is at most the capacity, and equals it
+    if the uploads queued. Slow senders with less than half of the bytes lie outside the best interval.
+    """
+    if not uploads:
+        return 0.0
+    started_at, ended_at, byte_counts = np.array(sorted(uploads, key=lambda upload: upload.ended_at)).T
+    starts = np.quantile(started_at, np.linspace(0, 1 - MIN_INTERVAL_FRACTION, _INTERVAL_START_COUNT), method="lower")
+    fractions = np.cumsum((started_at >= starts[:, None]) * byte_counts, axis=1) / byte_counts.sum()
+    is_long = fractions >= MIN_INTERVAL_FRACTION
+    return float(np.min((ended_at - starts[:, None])[is_long] / fractions[is_long]))
 
 
 class UploadWindow:
     """Estimates the upload window, over which workers spread their last steps instead of waiting in the queue."""
 
     def __init__(self) -> None:
-        self._samples = deque[_Sample](maxlen=_SAMPLE_COUNT)
-        self._rate = float("inf")
-        self._queue_length = 0
+        self.seconds = 0.0
+        """The shorter window of the last two rounds with uploads, so that a pause in one round has no effect."""
+        self._previous_seconds = 0.0
         self._round = -1
-        self._byte_count = self._previous_byte_count = 0
-        """The bytes accepted in `_round`, and in the last earlier round with uploads."""
+        self._uploads: dict[tuple[int, int], TimedUpload] = {}
+        self._active_count = 0
+        self._busy_seconds = 0.0
+        self._changed_at = 0.0
 
-    @contextlib.contextmanager
-    def count_upload(self) -> Iterator[None]:
-        """Counts an upload in progress, during the `with` block."""
-        self._queue_length += 1
+    async def measure_upload(self, upload: Awaitable[Receipt | None], byte_count: int) -> Receipt | None:
+        """Returns the result of `upload`, and records its times if it has added a slice of `byte_count` bytes."""
+        started_at = self._add_active_count(1)
         try:
-            yield
+            receipt = await upload
         finally:
-            self._queue_length -= 1
+            ended_at = self._add_active_count(-1)
+        if receipt:
+            if receipt.header.round != self._round:
+                seconds = estimate_window(list(self._uploads.values()))
+                self.seconds, self._previous_seconds = min(seconds, self._previous_seconds), seconds
+                self._round, self._uploads = receipt.header.round, {}
+            self._uploads[receipt.worker, receipt.slice_index] = TimedUpload(started_at, ended_at, byte_count)
+        return receipt
 
-    def add_slice(self, round_number: int, byte_count: int) -> None:
-        """Counts the bytes of an accepted slice."""
-        if round_number != self._round:
-            self._round, self._previous_byte_count, self._byte_count = round_number, self._byte_count, 0
-        self._byte_count += byte_count
-
-    def get_seconds(self) -> float:
-        """Returns the window for the previous round's byte count, or 0 if uploads have never queued."""
-        return WINDOW_FACTOR * self._previous_byte_count / max(self._rate, MIN_BYTES_PER_SECOND)
-
-    def add_sample(self, byte_count: int, seconds: float) -> None:
-        """Records `byte_count` bytes that arrived in `seconds` while uploads were queued.
-
-        The rate is the byte-weighted median of the samples. That excludes workers that send slowly on purpose, and the
-        burst in which a paused aggregator empties its sockets.
-        """
-        if byte_count:
-            self._samples.append(_Sample(byte_count / seconds, byte_count))
-            remaining_count = sum(sample.byte_count for sample in self._samples) / 2
-            for sample in sorted(self._samples):
-                if remaining_count > 0:
-                    self._rate = sample.rate
-                remaining_count -= sample.byte_count
-
-    async def sample_uploads(self, accounts: WorkerAccounts) -> None:
-        """Samples the upload rate whenever uploads are queued. Never returns."""
-        while True:
-            started_at, first_count, first_length = time.monotonic(), accounts.received_byte_count, self._queue_length
-            await asyncio.sleep(SAMPLE_SECONDS)
-            if min(first_length, self._queue_length) >= MIN_QUEUE_LENGTH:
-                self.add_sample(accounts.received_byte_count - first_count, time.monotonic() - started_at)
+    def _add_active_count(self, count: int) -> float:
+        """Changes the number of uploads in progress, and returns the total time in which there has been any."""
+        now = time.monotonic()
+        if self._active_count:
+            self._busy_seconds += now - self._changed_at
+        self._active_count += count
+        self._changed_at = now
+        return self._busy_seconds

@@ -133,6 +133,8 @@ class Collector:
             discarded_nonces={} if worker is None else self.state.discarded_nonces.get(worker, {}),
             placement=self.state.placement,
             remaining_seconds=None if deadline_at is None else deadline_at - time.monotonic(),
+            fixed_deadline_seconds=self.state.fixed_deadline_seconds,
+            min_local_steps=self.state.config.min_local_steps,
             attempt=self._term.attempt_id,
             revoked=run.revoked,
             shard_checksum=self._term.shard_checksum,

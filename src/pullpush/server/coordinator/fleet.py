@@ -8,10 +8,9 @@ from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 
 from pullpush.concurrency import Signal
+from pullpush.protocol.lateness import GRACE_FRACTION, MAX_MISS_COUNT
 from pullpush.protocol.messages import WorkerReport
-from pullpush.server.coordinator.round_state import GRACE_FRACTION
 
-MAX_MISS_COUNT = 2
 ABSENT_RETRY_INTERVAL = 16
 """In every round whose number is a multiple of this, the leader also waits for `Fleet.missing`, so they can return."""
 MAX_DIVERGENCE_COUNT = 3

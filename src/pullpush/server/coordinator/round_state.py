@@ -11,6 +11,7 @@ from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE, unpack_sketches
 from pullpush.config import Config
+from pullpush.protocol.lateness import compute_grace_seconds
 from pullpush.protocol.messages import ContributionHeader, Placement, Receipt, Refusal
 from pullpush.storage.model_state import Slicing
 
@@ -19,8 +20,6 @@ DEADLINE_SLACK_SECONDS = 0.1
 FAST_WORKER_FRACTION = 0.1
 MIN_MEDIAN_FRACTION = 0.96
 """The median worker loses at most 3% of its steps to the deadline: see journal/staggered-stops.md."""
-GRACE_FRACTION = 0.03
-MIN_GRACE_SECONDS = 0.25
 RESEND_SECONDS = 1.5
 """Time for workers to send a slice again after its aggregator was lost."""
 STARTUP_SECONDS = 10.0
@@ -87,11 +86,11 @@ class RoundState:
         """By worker and slice index: the nonce of a slice that was discarded and has not been sent again."""
         self.has_changed_discards = False
         self.deadline_at: float | None = None
-        self._deadline_seconds = config.run.deadline_seconds or deadline_seconds
-        if (fixed_seconds := config.run.deadline_seconds) and shortened_steps:
-            scaled_seconds = fixed_seconds * shortened_steps / config.run.local_steps
-            self._deadline_seconds = min(max(scaled_seconds, deadline_seconds or 0), fixed_seconds)
-        self._is_estimating = self._deadline_seconds is None
+        self._estimated_seconds = deadline_seconds
+        self._shortened_steps = shortened_steps
+        self._started_at: float | None = None
+        """When a quorum was first connected."""
+        self._reset_deadline()
         self._receipts: dict[int, dict[tuple[int, str], Receipt]] = {}
         self._hosts: Mapping[int, str] | None = None
         self._resend_until = float("-inf")
@@ -188,7 +187,7 @@ class RoundState:
         # not, since they could be hostile and would prolong every round.
         times = sorted(contribution.delivered_at for contribution in self.contributions.values())
         rank = min(count, max(quorum, count + outstanding_count - self.config.byzantine_count))
-        grace = max(MIN_GRACE_SECONDS, GRACE_FRACTION * self._deadline_seconds)
+        grace = compute_grace_seconds(self._deadline_seconds)
         seal_at = max(self.deadline_at, times[rank - 1], self._resend_until) + grace
         if self.number == 1:
             seal_at = max(seal_at, times[quorum - 1] + STARTUP_SECONDS)
@@ -196,12 +195,27 @@ class RoundState:
             SealDecision(True, "the deadline passed") if now >= seal_at else SealDecision(False, reason, seal_at - now)
         )
 
+    def _reset_deadline(self) -> None:
+        """Derives the round's duration from `run.deadline_seconds` of the current `config`."""
+        self.fixed_deadline_seconds = fixed_seconds = self.config.run.deadline_seconds
+        """The `run.deadline_seconds` from which `deadline_at` is derived."""
+        self.deadline_at = None
+        self._deadline_seconds = fixed_seconds or self._estimated_seconds
+        if fixed_seconds and self._shortened_steps:
+            scaled_seconds = fixed_seconds * self._shortened_steps / self.config.run.local_steps
+            self._deadline_seconds = min(max(scaled_seconds, self._estimated_seconds or 0), fixed_seconds)
+        self._is_estimating = self._deadline_seconds is None
+
     def _set_deadline(self, now: float, connected: Set[int]) -> None:
         """Sets `deadline_at` once a quorum is connected. Without an earlier estimate, the first deliveries give one."""
+        if self.config.run.deadline_seconds != self.fixed_deadline_seconds:
+            self._reset_deadline()
+        if self._started_at is None and len(connected | self.contributions.keys()) >= self.config.quorum:
+            self._started_at = now
         if not self._is_estimating:
             assert self._deadline_seconds is not None
-            if self.deadline_at is None and len(connected | self.contributions.keys()) >= self.config.quorum:
-                self.deadline_at = now + self._deadline_seconds
+            if self.deadline_at is None and self._started_at is not None:
+                self.deadline_at = self._started_at + self._deadline_seconds
         elif len(self.contributions) >= min(self.config.quorum, self.config.undrained_count // 2 + 1):
             self._deadline_seconds = estimate_deadline([member.header for member in self.contributions.values()])
             due_at = now + (DEADLINE_FACTOR - 1) * self._deadline_seconds + DEADLINE_SLACK_SECONDS
