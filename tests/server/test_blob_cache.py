@@ -162,3 +162,20 @@ def test_slow_disk_does_not_block_the_event_loop(monkeypatch, name):
     monkeypatch.setattr(os, name, lambda *arguments: threads.add(threading.current_thread()) or function(*arguments))
     read_concurrently(StubTransport(), ["/first"])
     assert threads and threading.current_thread() not in threads
+
+
+def test_blobs_are_downloaded_one_at_a_time(monkeypatch):
+    """HANG-1231: concurrent downloads over a site link made every exchange of sums time out."""
+    transport, active_counts = StubTransport(), [0]
+    request = transport.request
+
+    @contextlib.asynccontextmanager
+    async def count_request(*arguments, **options):
+        active_counts.append(active_counts[-1] + 1)
+        async with request(*arguments, **options) as response:
+            yield response
+        active_counts.append(active_counts[-1] - 1)
+
+    monkeypatch.setattr(transport, "request", count_request)
+    read_concurrently(transport, ["/first", "/second", "/third"])
+    assert max(active_counts) == 1

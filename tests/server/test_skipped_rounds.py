@@ -15,6 +15,7 @@ from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.retention import Retention
 from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds, read_round_copies
+from pullpush.server.replica import repair
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.service import Replica
 from pullpush.storage.model_state import Slicing
@@ -270,3 +271,25 @@ def test_replica_skips_if_its_peers_lack_a_file_that_its_head_needs(tmp_path, pa
     with pytest.raises(UnavailableError):  # Without a later snapshot, the replica could be current and has no model.
         asyncio.run(catch_up(4))
     assert asyncio.run(catch_up(6)) == (RECORDS[6], RECORDS[6])
+
+
+def test_replica_fetches_large_files_one_at_a_time(tmp_path, prefer_skip, monkeypatch):
+    """HANG-1231: concurrent transfers over a site link made every exchange of sums time out."""
+    monkeypatch.setattr(repair, "CHUNK_SIZE", 0)
+    active_counts = [0]
+
+    class CountingPeers(Peers):
+        async def _read_from_any(self, read):
+            active_counts.append(active_counts[-1] + 1)
+            result = await super()._read_from_any(read)
+            active_counts.append(active_counts[-1] - 1)
+            return result
+
+    async def catch_up():
+        chain = Chain(copy_run(tmp_path, -1), CountingPeers([Store(STORED_RUN)]))
+        await chain.load()
+        await chain.advance_head(RECORDS[6])
+        await chain.missing.copy_rounds(chain.source, chain.slicing)
+
+    asyncio.run(catch_up())
+    assert max(active_counts) == 1

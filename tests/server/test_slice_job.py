@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import threading
+import tracemalloc
 
 import msgspec
 import numpy as np
@@ -15,7 +16,8 @@ from pullpush.errors import UnavailableError
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.messages import ReducePlan
 from pullpush.protocol.records import resolve_algorithm
-from pullpush.server.aggregator.reduction import ParameterReduction
+from pullpush.server.aggregator import slice_job
+from pullpush.server.aggregator.reduction import ChannelReduction, ParameterReduction
 from pullpush.server.aggregator.service import Aggregator
 from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.transport.certificate_authority import create_credentials
@@ -93,3 +95,36 @@ def test_attempt_abandoned_in_mid_stream_fails_its_readers(tmp_path):
             assert not other.is_complete
 
     asyncio.run(run())
+
+
+def test_site_sum_of_buffers_is_not_copied_while_another_site_is_awaited(monkeypatch):
+    """OTHER-1073: the site sum has a row for each worker, so a whole one would double the aggregator's memory."""
+    monkeypatch.setattr(slice_job, "MAX_BYTES_AHEAD", 2**17)
+    slicing = create_slicing(
+        (TensorSpec("weight", "float32", (256,)), TensorSpec("table", "int32", (2**20,), "buffer")), 1
+    )
+    payloads = [np.full(2**20, value, np.int32).view(np.uint8) for value in range(3)]
+    fields = {"round": 1, "attempt": "a", "slice_index": 1, "owner": NAMES[0], "sources": NAMES, "tokens": [0, 1, 2]}
+    plan = ReducePlan(contributor_count=6, byzantine_count=0, weights=b"", **fields)
+
+    async def run():
+        reduction = ChannelReduction(slicing.get_channel(1), plan, payloads)
+
+        async def iterate_other_site_sum():
+            for index in range(len(reduction.segment_sizes)):
+                await asyncio.sleep(0.2 if index == 0 else 0)
+                yield reduction.sum_segment(NAMES[1], index)
+                await job._get_segment(index)
+
+        job = SliceJob(NAMES[0], None, reduction)
+        await job.add_site_sum(NAMES[1], iterate_other_site_sum())
+        return job.list_stored_pieces()
+
+    tracemalloc.start()
+    try:
+        pieces = asyncio.run(run())
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert (np.concatenate(pieces).view(np.int32) == 1).all()
+    assert peak_bytes < 2 * len(payloads[0])

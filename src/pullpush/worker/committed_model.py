@@ -3,15 +3,17 @@
 import contextlib
 import logging
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from pullpush.algorithm.consensus import ConsensusState
+from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import LoopThread
 from pullpush.errors import IntegrityError, SupersededError
 from pullpush.protocol import routes
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import JoinReply
 from pullpush.protocol.records import Commit
+from pullpush.protocol.routes import Route
 from pullpush.storage.model_state import ModelState, Slicing
 from pullpush.worker.chain_mark import ChainMark
 from pullpush.worker.connection import Connection
@@ -78,27 +80,35 @@ class CommittedModel:
             reply = self._thread.run(self._connection.join_run(reply.commits[-1].id))
 
     def _download_snapshot(self, reply: JoinReply) -> None:
-        commits = {0: reply.first_commit, reply.commits[0].round: reply.commits[0]}
-        parts = self.state.slicing.list_snapshot_parts(reply.commits[0].round)
-        downloads = deque(
-            self._thread.submit(self.downloader.download_blob(routes.CACHED_SNAPSHOT, commits[round_number], index))
-            for round_number, index in parts
-        )
-        for round_number, index in parts:
-            self.state.load_snapshot_part(round_number, index, downloads.popleft().result())
-        self._replay_commits(reply.commits)
+        """Loads the newest snapshot of `reply` and its later commits. Keeps constants that the hash confirms."""
+        state, slicing = self.state, self.state.slicing
+        snapshot_round = slicing.get_snapshot_round(reply.commits[-1].round)
+        commits = [commit for commit in reply.commits if commit.round >= snapshot_round]
+        for index, payload in self._download_blobs(routes.CACHED_SNAPSHOT, commits[0], slicing.indices):
+            state.load_snapshot_part(snapshot_round, index, payload)
+        if slicing.layout.constant_size and state.compute_hash() != commits[0].model_hash:
+            indices = [slicing.constant_index]
+            for index, payload in self._download_blobs(routes.CACHED_SNAPSHOT, reply.first_commit, indices):
+                state.load_snapshot_part(0, index, payload)
+        self._replay_commits(commits)
+
+    def _download_blobs(self, route: Route, commit: Commit, indices: Sequence[int]) -> Iterator[tuple[int, Bytes]]:
+        """Yields each index with its blob, in order. An error cancels the remaining downloads."""
+        downloads = deque(self._thread.submit(self.downloader.download_blob(route, commit, index)) for index in indices)
+        try:
+            for index in indices:
+                yield index, downloads.popleft().result()
+        finally:
+            for download in downloads:
+                download.cancel()
 
     def _replay_commits(self, commits: list[Commit], is_included: bool = False) -> None:
         """Advances the state from `commits[0]` to `commits[-1]`, and checks the model hash."""
         observe = self._consensus.absorb_aggregate if is_included else None
         indices = order_slices(self.state.slicing, self._connection.index)
         for commit in commits[1:]:
-            downloads = [
-                self._thread.submit(self.downloader.download_blob(routes.CACHED_AGGREGATE, commit, index))
-                for index in indices
-            ]
-            for index, download in zip(indices, downloads, strict=True):
-                self.state.apply_slice(index, download.result(), commit.outer_coefficients, observe=observe)
+            for index, payload in self._download_blobs(routes.CACHED_AGGREGATE, commit, indices):
+                self.state.apply_slice(index, payload, commit.outer_coefficients, observe=observe)
         self.state.check_hash(commits[-1])
         self.commit = commits[-1]
         self._mark.save_commit(self.commit, self._connection.announcement)

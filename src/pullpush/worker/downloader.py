@@ -1,7 +1,6 @@
 """Downloads committed aggregates and snapshots, and prefetches the aggregate of a sealed round."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Awaitable
 
@@ -9,7 +8,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race, start_task
-from pullpush.errors import SupersededError, UnavailableError
+from pullpush.errors import RefusedError, SupersededError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.records import AttemptId, Commit
 from pullpush.protocol.routes import Route
@@ -52,11 +51,21 @@ class Downloader:
         """Returns a committed blob, through this site's aggregator for the slice or, failing that, another."""
         connection = self._connection
 
-        async def abort_if_lost(name: str) -> Bytes:
+        def get_placed_name() -> str | None:
+            placement = connection.get_placement()
+            return placement.sites[connection.site][index % len(placement.owners)] if placement else None
+
+        def is_in_site(name: str | None) -> bool:
+            spec = connection.transport.config.servers.get(name or "")
+            return spec is not None and spec.site == connection.site
+
+        async def abort_if_lost(name: str, is_borrowed: bool = False) -> Bytes:
+            """With `is_borrowed`, also aborts once this site has an aggregator again, whose cache the site shares."""
             await connection.changed.wait_until(
                 lambda: (
                     connection.error
                     or (connection.announcement and name not in connection.announcement.placement.incarnations)
+                    or (is_borrowed and is_in_site(get_placed_name()))
                 )
             )
             raise connection.error or UnavailableError(f"{name} was lost")
@@ -68,6 +77,7 @@ class Downloader:
         prefetch = self._prefetch_tasks[index] if is_prefetched else None
         path = route.get_path(commit.round, commit.attempt, index)
         failure_count = 0
+        placed_name = None
         while True:
             if prefetch and prefetch.done() and not prefetch.cancelled() and not prefetch.exception():
                 return prefetch.result()
@@ -76,25 +86,35 @@ class Downloader:
                 raise connection.error
             placement = connection.get_placement()
             assert placement is not None
-            names = [placement.sites[connection.site][index % len(placement.owners)], *placement.incarnations]
+            if placed_name != get_placed_name():
+                placed_name, failure_count = get_placed_name(), 0
+            assert placed_name is not None
+            names = [placed_name, *sorted(placement.incarnations, key=is_in_site, reverse=True)]
             name = names[failure_count // 2 % len(names)]
-            with contextlib.suppress(*TRANSIENT_ERRORS):
+            try:
                 if prefetch and not prefetch.done():
                     return await race(await_prefetch(prefetch), abort_if_lost(name))
-                return await race(self._fetch_blob(name, path), abort_if_lost(name))
+                return await race(self._fetch_blob(name, path), abort_if_lost(name, not is_in_site(placed_name)))
+            except TRANSIENT_ERRORS as error:
+                head_round = connection.announcement.head.round if connection.announcement else 0
+                is_missing = isinstance(error, RefusedError) and error.reason == "unreadable"
+                if is_missing and 0 < commit.round < self._slicing.get_deletion_limit(head_round):
+                    raise SupersededError(f"round {commit.round} is not served at round {head_round}") from None
             failure_count += 1
-            head_round = connection.announcement.head.round if connection.announcement else 0
-            if 0 < commit.round < self._slicing.get_deletion_limit(head_round):
-                raise SupersededError(f"round {commit.round} is not served, and the head is round {head_round}")
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _fetch_blob(self, name: str, path: str) -> Bytes:
+        """Waits for as long as the aggregator's own download from a replica takes."""
         async with self._catch_up_slots:
-            try:
-                return await self._connection.transport.fetch(name, path, idle_seconds=DOWNLOAD_IDLE_SECONDS)
-            except UnavailableError:
-                self._connection.start_probing(name)
-                raise
+            while True:
+                try:
+                    return await self._connection.transport.fetch(name, path, idle_seconds=DOWNLOAD_IDLE_SECONDS)
+                except RefusedError as error:
+                    if error.reason != "pending":
+                        raise
+                except UnavailableError:
+                    self._connection.start_probing(name)
+                    raise
 
     def _start_prefetch(self) -> None:
         connection = self._connection

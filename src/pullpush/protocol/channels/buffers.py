@@ -35,7 +35,7 @@ class BufferChannel(Channel):
         return self.layout.buffer_size
 
     def bind_plan(self, plan: StatisticsPlan) -> "BufferChannel":
-        _ = self._layer_indices  # Fills the cache, which the copies then share.
+        _ = self._layer_bounds  # Fills the cache, which the copies then share.
         bound = copy.copy(self)
         bound._plan = plan
         return bound
@@ -94,22 +94,30 @@ class BufferChannel(Channel):
         return list_layers(self.layout.specs)
 
     @cached_property
-    def _layer_indices(self) -> NDArray[np.int16]:
-        """For each byte, the index of the layer whose running mean or variance it belongs to, or -1."""
-        indices = np.full(self.size, -1, np.int16)
-        for index, layer in enumerate(self._layers):
-            for spec in (layer.mean, layer.variance):
-                indices[self.layout.get_byte_range(spec)] = index
-        return indices
+    def _layer_bounds(self) -> tuple[NDArray[np.int64], NDArray[np.int16]]:
+        """The ascending offsets at which a running mean or variance starts or ends, and the layer index from each on.
+
+        The index is -1 outside of those statistics.
+        """
+        spans = [
+            (self.layout.get_byte_range(spec), index)
+            for index, layer in enumerate(self._layers)
+            for spec in (layer.mean, layer.variance)
+        ]
+        bounds = {0: -1} | {span.stop: -1 for span, _ in spans}
+        bounds |= {span.start: index for span, index in spans if span.start < span.stop}
+        return np.array(sorted(bounds), np.int64), np.array([bounds[offset] for offset in sorted(bounds)], np.int16)
 
     def _split_runs(self, rows: Bytes, segment: slice) -> list[tuple[Array, NDArray[np.int16]]]:
         """Returns the segment's values of each dtype as [row, element], with each element's layer index."""
         runs = []
+        offsets, layer_indices = self._layer_bounds
         for dtype, span in self.layout.buffer_runs:
             first, end = max(span.start, segment.start), min(span.stop, segment.stop)
             if first < end:
                 values = rows[:, first - segment.start : end - segment.start].view(dtype)
-                runs.append((values, self._layer_indices[first : end : dtype.itemsize]))
+                positions = np.searchsorted(offsets, np.arange(first, end, dtype.itemsize), side="right") - 1
+                runs.append((values, layer_indices[positions]))
         return runs
 
     def _get_summary_ranks(self, contributor_count: int, site_count: int) -> slice:

@@ -1,6 +1,7 @@
 """Immutable blobs that many workers of a site request at once, cached in an unlinked temporary file."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import tempfile
@@ -14,7 +15,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import start_task, try_each
-from pullpush.errors import PullPushError, RefusedError
+from pullpush.errors import PullPushError, RefusedError, UnavailableError
 from pullpush.storage.replica_source import READ_IDLE_SECONDS, ReplicaSource
 from pullpush.transport.client import Transport
 from pullpush.transport.streams import CHUNK_SIZE, Stream
@@ -82,6 +83,7 @@ class BlobCache:
         self._downloads: dict[str, asyncio.Task[_Blob]] = {}
         self._file = _CacheFile()
         self._used_at = 0.0
+        self._transfer_lock = asyncio.Lock()
 
     async def open_blob(self, path: str) -> Bytes | Stream:
         """Returns a blob, uncached if the disk is full. Raises a transient error if no replica has it."""
@@ -109,9 +111,21 @@ class BlobCache:
         self._downloads = {}
         self._file = _CacheFile()
 
+    @contextlib.asynccontextmanager
+    async def _hold_link(self, replica: str) -> AsyncIterator[None]:
+        """Admits one transfer at a time. TCP shares a site link by connection, so several would starve the sums."""
+        was_last = self._replicas.list_replicas()[-1:] == [replica]
+        async with self._transfer_lock:
+            if not was_last and self._replicas.list_replicas()[-1:] == [replica]:
+                raise UnavailableError(f"{replica} failed while this read was queued")
+            yield
+
     async def _download_blob(self, path: str) -> _Blob:
         async def download_from(replica: str) -> _Blob:
-            async with self._transport.request(replica, path, idle_seconds=READ_IDLE_SECONDS) as response:
+            async with (
+                self._hold_link(replica),
+                self._transport.request(replica, path, idle_seconds=READ_IDLE_SECONDS) as response,
+            ):
                 blob = _Blob(self._file, self._file.reserved_bytes, response.content_length or 0)
                 blob.file.reserved_bytes += blob.size
                 offset = blob.offset

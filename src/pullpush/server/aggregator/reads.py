@@ -2,19 +2,28 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Callable
 
 from aiohttp import web
 
-from pullpush.concurrency import race
+from pullpush.algorithm.kernels import Bytes
+from pullpush.concurrency import race, start_task
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.aggregator.blob_cache import BlobCache
 from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.state import AggregatorState, JobKey
+from pullpush.transport.budget import Budget
 from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import Stream
 
 MAX_REPLICA_READS_PER_WORKER = 2
+PENDING_SECONDS = 5.0
+"""A request for a blob that takes longer is answered with "pending". A worker would mistake silence for a lost
+aggregator, and fetch the blob from another site by itself.
+"""
+
+_Read = asyncio.Task[Bytes | Stream]
 
 
 async def _send_from_job(call: Call, job: SliceJob, aggregate: Stream) -> web.StreamResponse:
@@ -36,6 +45,8 @@ class AggregatorReads:
         self._state = state
         self.cache = BlobCache(service.transport, service.spec.site)
         self._read_slots = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_REPLICA_READS_PER_WORKER))
+        self._abandoned_reads: dict[tuple[int, str], tuple[_Read, Callable[[_Read], None]]] = {}
+        """By worker and path: each read that no request awaits, and the callback that releases its slot."""
         service.add_route(routes.CANDIDATE, self._handle_candidate)
         service.add_route(routes.PIECES, self._handle_pieces)
         service.add_route(routes.CACHED_AGGREGATE, self._handle_committed_blob)
@@ -74,13 +85,38 @@ class AggregatorReads:
         # A replica would block on a future round, and occupy one of the few reads that the site's workers share.
         if not await self._state.wait_for_order(lambda: self._state.is_committed(key.round)):
             raise RefusedError("not-found", f"{self._service.name} knows of no commit of round {key.round}")
-        assert self._state.uploads is not None
-        slicing = self._state.uploads.slicing
-        # A slot is held until the blob is sent, so a worker that reads slowly or disconnects pins few blobs.
-        async with self._read_slots[worker]:
-            try:
-                blob = await self.cache.open_blob(route.get_path(*key))
-            except asyncio.CancelledError:  # Charges the worker, since the replica has already sent the blob.
-                call.budget.spend("sent bytes", slicing.get_snapshot_size() / slicing.manifest.slice_count)
-                raise
+        try:
+            async with asyncio.timeout(PENDING_SECONDS):
+                blob = await self._open_blob(call.budget, worker, route.get_path(*key))
+        except TimeoutError:
+            raise RefusedError("pending", f"{self._service.name} is still fetching this blob; ask again") from None
+        try:  # The slot is held until the blob is sent, so a worker that reads slowly or disconnects pins few blobs.
             return await call.send_payload(blob)
+        finally:
+            self._read_slots[worker].release()
+
+    async def _open_blob(self, budget: Budget, worker: int, path: str) -> Bytes | Stream:
+        """Returns a blob, with one of the worker's slots acquired.
+
+        If the caller is cancelled, the read keeps its slot until it ends, or until the worker's next call takes both.
+        """
+        slots = self._read_slots[worker]
+
+        def end_read(read: _Read) -> None:
+            slots.release()
+            self._abandoned_reads.pop((worker, path), None)
+            if not (read.cancelled() or read.exception()):  # Charges the worker, since the replica has sent the blob.
+                budget.spend("sent bytes", len(read.result()))
+
+        read, callback = self._abandoned_reads.pop((worker, path), (None, end_read))
+        if not (read and read.remove_done_callback(callback)):
+            await slots.acquire()
+            read = start_task(self.cache.open_blob(path))
+        try:
+            return await asyncio.shield(read)
+        except BaseException as error:
+            self._abandoned_reads[worker, path] = read, end_read
+            read.add_done_callback(end_read)
+            if isinstance(error, UnavailableError):
+                raise RefusedError("unreadable", str(error)) from None
+            raise

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import time
 from collections import defaultdict, deque
-from collections.abc import AsyncIterable, AsyncIterator, Iterable
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -21,6 +21,9 @@ from pullpush.transport.streams import Stream, read_pieces
 
 SERVER_COPY_BYTES_PER_SECOND = 125e6
 """A worker's download of a new aggregate is delayed by the time that the servers' copies would take at this rate."""
+
+MAX_BYTES_AHEAD = 2**24
+"""How far a site sum may be ahead of its consumer. The buffers' site sum has a row for each worker."""
 
 # Separate from the default executor, so that combining never queues behind summing.
 _sum_executor = ThreadPoolExecutor(2)
@@ -128,6 +131,9 @@ class SliceJob:
             if not (future := self._site_segments[source, index]).done():
                 future.set_result(segment)
             index += 1
+            # Only this process can wait: TCP_USER_TIMEOUT ends a connection that is not read.
+            while source == self._name and len(self._segments) < index - _count_segments_ahead(len(segment)):
+                await self._changed.wait()
             if self._reduction.measures_links:
                 self.arrival_seconds[source] = time.monotonic() - self._started_at
 
@@ -152,10 +158,11 @@ class SliceJob:
     def _compute_site_sum(self) -> AsyncIterator[Bytes]:
         loop = asyncio.get_running_loop()
         reduction = self._reduction
-        indices = range(len(reduction.split_site_sum(reduction.site_sum_size)))
-        return _iterate_results(
-            loop.run_in_executor(_sum_executor, reduction.sum_segment, self._name, index) for index in indices
+        sizes = reduction.split_site_sum(reduction.site_sum_size)
+        futures = (
+            loop.run_in_executor(_sum_executor, reduction.sum_segment, self._name, index) for index in range(len(sizes))
         )
+        return _iterate_results(futures, _count_segments_ahead(max(sizes, default=0)))
 
     async def _exchange_site_sum(self) -> None:
         """Sends the site sum to the owner, whose reply begins before the request has ended."""
@@ -194,12 +201,23 @@ def _allocate_segments(sizes: Iterable[int]) -> Iterable[Bytes]:
     return (np.empty(size, np.uint8) for size in sizes)
 
 
-async def _iterate_results(futures: Iterable[asyncio.Future[Bytes]]) -> AsyncIterator[Bytes]:
-    """Starts all `futures` and yields their results in order. Cancels the remaining ones on exit."""
-    pending = deque(futures)
+def _count_segments_ahead(segment_size: int) -> int:
+    return max(MAX_BYTES_AHEAD // max(segment_size, 1), 2)
+
+
+async def _iterate_results(
+    futures: Iterator[asyncio.Future[Bytes]], max_pending_count: int | None = None
+) -> AsyncIterator[Bytes]:
+    """Starts up to `max_pending_count` of `futures` at a time, and yields their results in order.
+
+    Cancels the remaining ones on exit.
+    """
+    pending = deque(itertools.islice(futures, max_pending_count))
     try:
         while pending:
-            yield await pending.popleft()
+            result = await pending.popleft()
+            pending.extend(itertools.islice(futures, 1))
+            yield result
     finally:
         for future in pending:
             future.cancel()

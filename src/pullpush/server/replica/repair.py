@@ -19,6 +19,7 @@ from pullpush.storage.model_state import Slicing
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.sources import Source, check_parent
 from pullpush.storage.store import Store
+from pullpush.transport.streams import CHUNK_SIZE
 
 _SCRUB_IDLE_FACTOR = 19  # Scrubbing takes a twentieth of the time.
 _MIN_DISK_BYTES_PER_SECOND = 200e6
@@ -46,6 +47,9 @@ class RepairingSource(Source):
         self._store = store
         self._get_head = get_head
         self._peers = peers
+        self._transfer_lock = asyncio.Lock()
+        """Held for each large transfer. TCP shares a site link by connection, so several would starve the rounds' sums.
+        """
         self.local = DirectorySource([store])
         self.retention = NO_RETENTION
         """The deleted rounds, of which only the records are verified and repaired."""
@@ -103,7 +107,11 @@ class RepairingSource(Source):
         with contextlib.suppress(IntegrityError):
             return await self.local.read_aggregate(slicing, commit)
         self._check_retained(commit)
-        payloads = await self._peers.read_aggregate(slicing, commit)
+        if max(map(slicing.get_aggregate_size, slicing.indices)) <= CHUNK_SIZE:  # Round trips dominate its time.
+            payloads = await self._peers.read_aggregate(slicing, commit)
+        else:
+            async with self._transfer_lock:
+                payloads = [await self._peers.read_aggregate_slice(slicing, commit, index) for index in slicing.indices]
         with contextlib.suppress(*self._ignored_write_errors):
             await asyncio.to_thread(self._store.write_aggregate, commit.round, commit.attempt, payloads)
         return payloads
@@ -117,7 +125,8 @@ class RepairingSource(Source):
         with contextlib.suppress(IntegrityError):
             return await self.local.read_snapshot_part(commit, index)
         self._check_retained(commit)
-        payload = await self._peers.read_snapshot_part(commit, index)
+        async with self._transfer_lock:
+            payload = await self._peers.read_snapshot_part(commit, index)
         with contextlib.suppress(*self._ignored_write_errors):
             await asyncio.to_thread(self._store.write_snapshot_part, commit, index, [payload])
         return payload
@@ -169,7 +178,7 @@ class RepairingSource(Source):
             await self.read_snapshot_part(commit, index)
 
     async def copy_snapshot(self, slicing: Slicing, commit: Commit, first_commit: Commit) -> None:
-        """Stores the snapshot of `commit`, with concurrent transfers. `first_commit`, of round 0, has the constants."""
+        """Stores the snapshot of `commit`. `first_commit`, of round 0, has the constants."""
 
         async def copy_part(round_number: int, index: int) -> None:
             await self.read_snapshot_part(commit if round_number else first_commit, index)
