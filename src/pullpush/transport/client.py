@@ -15,6 +15,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import race
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, UnavailableError
+from pullpush.files import compute_hash
 from pullpush.protocol import routes
 from pullpush.protocol.messages import PROTOCOL_VERSION
 from pullpush.protocol.records import Manifest
@@ -22,6 +23,7 @@ from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.transport.config_reload import watch_cluster_file
 from pullpush.transport.credentials import AUTHORITY, Identity, create_tls_context
 from pullpush.transport.known_servers import KnownServers
+from pullpush.transport.reply_delta import BASE_HEADER, decode_reply
 from pullpush.transport.resolver import HostResolver
 from pullpush.transport.sockets import create_client_socket
 from pullpush.transport.streams import CHUNK_SIZE, Stream, iterate_chunks, read_into
@@ -65,6 +67,8 @@ class Transport:
         self.auditor_addresses: dict[str, tuple[str, int]] = {}
         """Each auditor's host and port by its `Identity.dns_name`, which requests accept as a server's name."""
         self._has_response = False
+        self._status_bodies: dict[str, bytes] = {}
+        """By replica: its last status, against which it compresses the next."""
         self._connect_timeouts: dict[str, float] = {}
         connector = aiohttp.TCPConnector(
             ssl=create_tls_context(config, identity, AUTHORITY),
@@ -205,10 +209,18 @@ class Transport:
         idle_seconds: float | None = None,
     ) -> Reply:
         """Sends one message and returns the reply."""
+        is_polled, base = route is routes.REPLICA_STATUS, self._status_bodies.get(server, b"")
+        if is_polled:
+            headers = {BASE_HEADER: compute_hash(base), **(headers or {})}
         async with self.request(
             server, route.get_path(), msgspec.msgpack.encode(message), headers=headers, idle_seconds=idle_seconds
         ) as response:
-            return route.decode_reply(await response.read())
+            body = await response.read()
+            if is_polled:
+                body = self._status_bodies[server] = (
+                    decode_reply(base, body) if BASE_HEADER in response.headers else body
+                )
+            return route.decode_reply(body)
 
     async def fetch(
         self, server: str, path: str, body: Bytes | bytes = b"", *, idle_seconds: float | None = None

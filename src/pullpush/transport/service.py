@@ -36,6 +36,7 @@ from pullpush.transport.credentials import Identity, create_tls_context
 from pullpush.transport.handshakes import HandshakeQueue
 from pullpush.transport.link_probe import measure_link_rate
 from pullpush.transport.peer_connection import PeerConnection, WorkerAccounts
+from pullpush.transport.reply_delta import BASE_HEADER, ReplyEncoder
 from pullpush.transport.sockets import create_listener, enable_dead_peer_detection
 from pullpush.transport.streams import CHUNK_SIZE, Stream, iterate_chunks, read_into
 
@@ -127,6 +128,7 @@ class Service(ABC):
         self.membership_config = MembershipConfig()
         self._routes: dict[str, tuple[Handler, Collection[str]]] = {}
         self._request_counts: Counter[int | str] = Counter()
+        self._reply_encoder = ReplyEncoder()
         self._file_roster = config, Roster.from_config(config)
         self.accounts = WorkerAccounts(lambda host: len(self.roster.host_indices.get(host, ())))
         self.budgets = self.accounts.budgets
@@ -271,6 +273,9 @@ class Service(ABC):
         body = msgspec.msgpack.encode(reply)
         if connection.budget:
             connection.budget.spend("sent bytes", len(body))
+        elif base_hash := request.headers.get(BASE_HEADER):
+            body, headers = self._reply_encoder.encode_reply(connection.peer, base_hash, body)
+            return web.Response(body=body, headers=headers)
         return web.Response(body=body)
 
     async def _handle_ping(self, call: Call, _: None) -> float:
