@@ -192,11 +192,19 @@ class Aggregator(Service):
                 other.set_incarnation(self._incarnation)
         if round_number == state.uploads.round:
             state.announcement = order.announcement
-            if order.announcement.placement.sites:
-                self._placement = order.announcement.placement
+            if (placement := order.announcement.placement).sites:
+                if self._placement and self._placement.owners != placement.owners:
+                    self._connect_to_owners(placement)
+                self._placement = placement
             self.membership_config.membership = link.membership
             state.uploads.discard(order.discarded_tokens)
         state.changed.notify()
+
+    def _connect_to_owners(self, placement: Placement) -> None:
+        """Opens the exchange's connections while the workers upload, which takes the handshakes off the commit."""
+        for index, owner in enumerate(placement.owners[:MAX_EXCHANGE_COUNT]):
+            if owner != self.name and any(names[index] == self.name for names in placement.sites.values()):
+                start_task(self.transport.exchange_servers(owner))
 
     def _grant_round(self) -> None:
         host_indices = self.roster.host_indices

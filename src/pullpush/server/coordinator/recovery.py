@@ -168,10 +168,8 @@ async def recover_run(
     source.head = head
     for name in view.replica_sets.names - view.ready.keys():
         source.record_failure(name)
-    first, rule_state = await wait_for_future(asyncio.gather(source.read_record(0), _read_rule_state(source, head)))
-    assert first.manifest is not None
-    first.manifest.check_config(config)
-    slicing = Slicing(first.manifest)
+    reading = asyncio.gather(_read_records(config, source, head), _read_rule_state(source, head))
+    (slicing, first, recent_records), rule_state = await wait_for_future(reading)
     run = RunState(
         slicing=slicing,
         first_commit=first.commit,
@@ -181,9 +179,18 @@ async def recover_run(
         membership=head.membership or membership,
         resumption=view.resumption,
     )
-    for record in (*await source.read_records(slicing.get_snapshot_round(head.round), head.round - 1), head):
+    for record in (*recent_records, head):
         run.advance_head(record, rule_state)
     return run, membership, view
+
+
+async def _read_records(config: Config, source: ReplicaSource, head: Record) -> tuple[Slicing, Record, list[Record]]:
+    """Returns the slicing, the record of round 0, and the records from the newest snapshot to the parent of `head`."""
+    first = await source.read_record(0)
+    assert first.manifest is not None
+    first.manifest.check_config(config)
+    slicing = Slicing(first.manifest)
+    return slicing, first, await source.read_records(slicing.get_snapshot_round(head.round), head.round - 1)
 
 
 def _check_newest_revision(config: Config, view: ReplicaView) -> None:
