@@ -34,7 +34,7 @@ STAGES = {
         "Leader: weigh": "attempt:Attempt.__init__",
         "Leader: send the plans": "aggregator_links:AggregatorLinks.send_plans",
         "Leader: encode the rule's state": "attempt:Attempt.create_rule_state",
-        "Leader: send the rule's state": "preparation:_send_rule_state",
+        "Leader: send the rule's state": "state_sender:StateSender.send_state",
         "Leader: prepare on a majority": "replica_group:ReplicaGroup.call_majority",
         "Leader: create the record": "leader:Leader._create_record",
         "Leader: swap the log's head": "commit:_swap_head",

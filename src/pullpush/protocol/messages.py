@@ -225,6 +225,8 @@ class AggregatorReport(Struct, frozen=True):
     sketches: list[AggregateSketch] = []
     placement: Placement | None = None
     """In a link's first report: the newest placement that any leader has sent. A new leader continues from it."""
+    has_backlog: bool = False
+    """Whether further receipts were waiting to be sent."""
 
 
 class AggregatorOrder(Struct, frozen=True):
@@ -258,6 +260,11 @@ class StateDelta(Struct, frozen=True):
     parent_id: AttemptId | None = None
     tables: list[SumTable] = []
 
+    @property
+    def size(self) -> int:
+        """The number of payload bytes."""
+        return len(self.exact) + sum(len(table.groups) for table in self.tables)
+
 
 class PrepareRequest(Struct, frozen=True, kw_only=True):
     """Leader to replica: fetch an attempt's aggregate, derive the model and fsync what reproduces it."""
@@ -274,7 +281,8 @@ class RuleStateRequest(Struct, frozen=True):
 
     parent: Record
     attempt: str
-    rule_state: StateDelta
+    rule_state: StateDelta | str
+    """The delta, or the name of a replica that has stored it."""
     ballot: Ballot
 
 

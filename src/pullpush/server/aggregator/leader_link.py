@@ -75,7 +75,7 @@ class LeaderLink:
 
         The first report has only `placement`, since a new leader places no slices until that report has arrived.
         """
-        report = AggregatorReport(self._incarnation, placement=placement)
+        report = AggregatorReport(self._incarnation, placement=placement, has_backlog=bool(self._receipts))
         while True:
             await socket.send_message(msgspec.msgpack.encode(report))
             await asyncio.sleep(_BATCH_SECONDS)
@@ -88,7 +88,8 @@ class LeaderLink:
         while self._receipts and byte_count < MAX_BATCH_BYTES:
             receipts.append(self._receipts.popleft())
             byte_count += len(msgspec.msgpack.encode(receipts[-1]))
-        report = AggregatorReport(self._incarnation, receipts, list(self._refusals), self._results, self._sketches)
+        items = receipts, list(self._refusals), self._results, self._sketches
+        report = AggregatorReport(self._incarnation, *items, has_backlog=bool(self._receipts))
         self._refusals = set()
         self._results = []
         self._sketches = []

@@ -78,6 +78,8 @@ class Attempt:
         self.round = parent.round + 1
         self.placement = placement
         self.sealed = dict(sorted(contributions.items()))
+        self.state_relays: Mapping[str, str] = {}
+        """By replica: the peer from which it fetches the rule's state."""
         self._config = config
         self._slicing = slicing
         self._parent = parent
@@ -272,6 +274,6 @@ class Attempt:
                     site,
                     (worker_counts[site] + replica_sites.count(site)) * slicing.get_aggregate_size(index),
                 )
-        for site in replica_sites:
-            add_transfer(leader_site, site, len(delta.exact) + sum(len(table.groups) for table in delta.tables))
+        for replica in config.get_servers("replica"):
+            add_transfer(sites.get(self.state_relays.get(replica.name, ""), leader_site), replica.site, delta.size)
         return dict(totals)

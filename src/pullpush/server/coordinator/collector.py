@@ -51,6 +51,8 @@ class Collector:
         """The previous leader's placement, until this term's first commit. Its receipts may still be in transit."""
         self._placement_config = term.config
         self._discards_announced_at = 0.0
+        self._backlogged: set[str] = set()
+        """The aggregators whose newest report had `has_backlog`."""
         self._reachability = Reachability()
         self._exclusions = Exclusions()
         self.state: RoundState
@@ -104,7 +106,8 @@ class Collector:
             self.wait_reason = decision.reason + self._describe_missing_workers()
             self.wait_reason += self._reachability.describe_reports()
             if decision.should_seal and (
-                obstacle := self.audits and self.audits.find_seal_obstacle(state.contributions)
+                obstacle := self._describe_backlog()
+                or (self.audits and self.audits.find_seal_obstacle(state.contributions))
             ):
                 self.wait_reason = obstacle
             elif decision.should_seal:
@@ -231,6 +234,7 @@ class Collector:
                 continue  # A worker ends its upload when the round commits without it.
             if (token := self.state.add_refusal(aggregator, refusal)) is not None:
                 self.links.discard_slice(aggregator, token)
+        (self._backlogged.add if report.has_backlog else self._backlogged.discard)(aggregator)
         run = self._term.run
         if self.audits and report.sketches:
             self.audits.aggregates.add_sketches(report.sketches, run.head.round)
@@ -242,6 +246,13 @@ class Collector:
                     self.fleet.clear_divergence(receipt.worker)
         if report.receipts:
             self.changed.notify()
+
+    def _describe_backlog(self) -> str:
+        """Returns why the seal waits for receipts in transit, or "". A slow link can at most double the deadline."""
+        names, deadline_at = self._backlogged & self.links.live.keys(), self.state.deadline_at
+        if not names or deadline_at is None or time.monotonic() - deadline_at > deadline_at - self.opened_at:
+            return ""
+        return f"receiving the receipts of {', '.join(sorted(names))}"
 
     def _describe_missing_workers(self) -> str:
         """Names the connected workers without a contribution, while the round lacks its quorum past any deadline."""

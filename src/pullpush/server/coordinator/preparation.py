@@ -7,15 +7,15 @@ from typing import Any
 from msgspec.structs import replace
 
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, gather_all, race, start_task
-from pullpush.errors import RefusedError, UnavailableError
+from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import PrepareReply, PrepareRequest, RuleStateRequest, StateDelta
-from pullpush.protocol.records import Record
+from pullpush.protocol.messages import PrepareReply, PrepareRequest
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.coordinator.attempt import Attempt
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
 from pullpush.server.coordinator.rule_state import RuleState
+from pullpush.server.coordinator.state_sender import StateSender
 from pullpush.server.coordinator.term import Term
 
 EXCLUSION_SECONDS = 15.0
@@ -24,23 +24,6 @@ EXCLUSION_SECONDS = 15.0
 _Prepared = tuple[PrepareReply, RuleState]
 
 _logger = logging.getLogger(__name__)
-
-
-async def _send_rule_state(term: Term, replica: str, parent: Record, state: RuleState, timeout_seconds: float) -> None:
-    async def send_delta(delta: StateDelta) -> None:
-        assert state.attempt_id is not None
-        request = RuleStateRequest(parent, state.attempt_id.attempt, delta, term.replicas.ballot)
-        await term.service.transport.call(replica, routes.PREPARE_FILTER, request, idle_seconds=timeout_seconds)
-
-    if replica not in term.replicas.lacking_state:
-        try:
-            return await send_delta(state.delta)
-        except RefusedError as error:
-            if error.reason != "no-state":
-                raise
-    term.replicas.lacking_state.add(replica)
-    await send_delta(StateDelta(state.content.tobytes()))
-    term.replicas.lacking_state.discard(replica)
 
 
 async def prepare_attempt(
@@ -72,17 +55,11 @@ async def prepare_attempt(
 
     async def store_attempt() -> _Prepared:
         """Sends the rule's state in a separate request, so that a replica fetches the aggregate concurrently."""
-        parent = term.run.head
         encoding = start_task(asyncio.to_thread(attempt.create_rule_state, term.run.rule_state, term.run.generation))
-
-        async def wait_for_state() -> RuleState:
-            return await asyncio.shield(encoding)
-
-        async def send_state(replica: str, timeout_seconds: float) -> None:
-            await _send_rule_state(term, replica, parent, await wait_for_state(), timeout_seconds)
-
-        storing = term.replicas.call_majority(replica_sets, routes.PREPARE, plan_preparation, send_state)
-        results: list[Any] = await gather_all([storing, wait_for_state()])
+        sender = StateSender(term, encoding)
+        attempt.state_relays = sender.relays
+        storing = term.replicas.call_majority(replica_sets, routes.PREPARE, plan_preparation, sender.send_state)
+        results: list[Any] = await gather_all([storing, sender.wait_for_state()])
         return results[0], results[1]
 
     collector.wait_reason = f"summing and storing {len(attempt.contributors)} contributions"

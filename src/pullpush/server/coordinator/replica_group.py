@@ -25,7 +25,7 @@ STRAGGLER_SECONDS = 5.0
 MAX_CALLS_IN_FLIGHT = 8
 
 _Reply = TypeVar("_Reply", bound=Hashable)
-_SideCall = Callable[[str, float], Coroutine[Any, Any, Any]]
+_SideCall = Callable[[str, float, asyncio.Event], Coroutine[Any, Any, Any]]
 
 
 def _remove_replaced(replies: Mapping[str, Acknowledgement]) -> dict[str, str]:
@@ -57,6 +57,10 @@ class ReplicaGroup:
         """The replicas that have not answered the current call."""
         self.lacking_state: set[str] = set()
         """The replicas that have refused a delta of the rule's state, and have not stored a full state since."""
+        self.last_majority: set[str] = set()
+        """The replicas whose replies completed the last call."""
+        self.relay_retry_at: dict[str, float] = {}
+        """By replica: the time before which the leader itself sends it the rule's state."""
         self._calls: dict[str, list[asyncio.Task[Any]]] = {}
         self._timeout_seconds = CALL_TIMEOUT_SECONDS
         """Doubles at each timeout, since a replica is silent while it fetches an aggregate and a retry restarts the
@@ -108,7 +112,8 @@ class ReplicaGroup:
     ) -> _Reply:
         """Returns the reply that a majority gave, waiting indefinitely for one.
 
-        A replica's reply counts only if the concurrent call `side_call(replica, timeout_seconds)` succeeds too.
+        A replica's reply counts only if the concurrent call `side_call(replica, timeout_seconds, has_replied)` succeeds
+        too.
         """
         replies = await self.collect_majority(replica_sets, route, create_message, lambda reply: reply, side_call)
         return next(iter(replies.values()))
@@ -132,6 +137,11 @@ class ReplicaGroup:
         def is_settled() -> bool:
             return bool(failures) or any(map(replica_sets.has_majority, votes.values()))
 
+        async def send_message(name: str, timeout_seconds: float, has_replied: asyncio.Event) -> _Reply:
+            reply = await self._transport.call(name, route, create_message(name), idle_seconds=timeout_seconds)
+            has_replied.set()
+            return reply
+
         async def call_replica(name: str, earlier: list[asyncio.Task[Any]]) -> None:
             if earlier:  # A slow replica finishes preparing before it gets the commit.
                 await asyncio.wait(earlier, timeout=STRAGGLER_SECONDS)
@@ -141,9 +151,9 @@ class ReplicaGroup:
             while True:
                 started_at, timeout_seconds = time.monotonic(), self._timeout_seconds
                 try:
-                    request = self._transport.call(name, route, create_message(name), idle_seconds=timeout_seconds)
+                    request = send_message(name, timeout_seconds, has_replied := asyncio.Event())
                     if side_call:
-                        reply, _ = await gather_all([request, side_call(name, timeout_seconds)])
+                        reply, _ = await gather_all([request, side_call(name, timeout_seconds, has_replied)])
                     else:
                         reply = await request
                     votes[get_vote(reply)][name] = reply
@@ -182,7 +192,9 @@ class ReplicaGroup:
                 self.pending = set()
         if failures:
             raise failures[0]
-        return next(dict(replies) for replies in votes.values() if replica_sets.has_majority(replies))
+        majority = next(dict(replies) for replies in votes.values() if replica_sets.has_majority(replies))
+        self.last_majority = set(majority)
+        return majority
 
     async def store_timings(self, timings: RoundTimings) -> None:
         """Sends `timings` once to every replica that is answering, and ignores errors."""

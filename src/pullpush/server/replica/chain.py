@@ -14,7 +14,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import TRANSIENT_ERRORS, Signal
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, compute_hash, sync_directory
-from pullpush.protocol.messages import PrepareReply, PrepareRequest, RuleStateRequest
+from pullpush.protocol.messages import PrepareReply, PrepareRequest, StateDelta
 from pullpush.protocol.records import AttemptId, Commit, Record
 from pullpush.server.replica.filter_files import FilterFiles
 from pullpush.server.replica.head_model import HeadModel
@@ -135,10 +135,9 @@ class Chain:
         self._candidate = attempt, model_hash, payloads  # Set last: a commit relies on a stored aggregate.
         return PrepareReply(model_hash, aggregate_hashes)
 
-    async def prepare_rule_state(self, request: RuleStateRequest) -> None:
+    async def prepare_rule_state(self, parent: Record, attempt: str, delta: StateDelta) -> None:
         """Stores the rule's state after an attempt that follows the head."""
-        attempt_id = AttemptId(self._check_parent(request.parent), request.attempt)
-        await self.filter_files.write_delta(attempt_id, request.rule_state)
+        await self.filter_files.write_delta(AttemptId(self._check_parent(parent), attempt), delta)
 
     def _check_parent(self, parent: Record) -> int:
         """Returns the round after `parent`, which must be the head."""

@@ -9,15 +9,30 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import Signal
-from pullpush.errors import IntegrityError, RefusedError
+from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import read_checked, write_checked
+from pullpush.protocol import routes
 from pullpush.protocol.messages import StateDelta
 from pullpush.protocol.records import AttemptId
 from pullpush.server.state_delta import apply_delta
 from pullpush.storage.store import Store
+from pullpush.transport.client import Transport
 
 _STATE_SUFFIX = "filter"
 _DELTA_SUFFIX = "delta.filter"
+DELTA_INDEX = 1
+"""The blob index of `routes.FILTER` that names an attempt's delta in place of its state."""
+_RELAY_TIMEOUT_SECONDS = 5.0
+
+
+async def fetch_delta(transport: Transport, peer: str, attempt_id: AttemptId) -> StateDelta:
+    """Returns the delta that the replica `peer` has just stored. Raises a transient error if that fails."""
+    try:
+        async with asyncio.timeout(_RELAY_TIMEOUT_SECONDS):
+            content = await transport.fetch(peer, routes.FILTER.get_path(*attempt_id, DELTA_INDEX), idle_seconds=1)
+    except TimeoutError:
+        raise UnavailableError(f"{peer} did not send the rule's state in {_RELAY_TIMEOUT_SECONDS:g} s") from None
+    return msgspec.msgpack.decode(content.data, type=StateDelta)
 
 
 class FilterFiles:
@@ -32,6 +47,8 @@ class FilterFiles:
         self._committed_round = 0
         self._lock = asyncio.Lock()
         self._committed = Signal()
+        self._last_delta: dict[AttemptId, bytes] = {}
+        """The content of the last delta file, which a peer may request after the merge has removed that file."""
         self.newest: AttemptId | None = None
         """The newest committed round whose state is here."""
 
@@ -64,7 +81,14 @@ class FilterFiles:
             await self._merge_newest()
             if delta.parent_id not in (None, self.newest):
                 raise RefusedError("no-state", "this replica lacks the rule's state of the previous round")
-            await self._write_file(attempt_id, _DELTA_SUFFIX, msgspec.msgpack.encode(delta))
+            self._last_delta = {attempt_id: msgspec.msgpack.encode(delta)}
+            await self._write_file(attempt_id, _DELTA_SUFFIX, self._last_delta[attempt_id])
+
+    def get_delta(self, attempt_id: AttemptId) -> Bytes:
+        """Returns the encoded delta of the last `write_delta`. Raises RefusedError if that was another attempt's."""
+        if attempt_id not in self._last_delta:
+            raise RefusedError("not-found", f"this replica has no delta of attempt {attempt_id.attempt}")
+        return np.frombuffer(self._last_delta[attempt_id], np.uint8)
 
     async def read_state(self, attempt_id: AttemptId) -> Bytes:
         """Returns a stored state. If it is missing or damaged, stops offering it and raises IntegrityError."""

@@ -14,6 +14,7 @@ from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import AttemptId, Commit, Record, RoundTimings
 from pullpush.protocol.roster_changes import get_roster
 from pullpush.server.replica.chain import Chain
+from pullpush.server.replica.filter_files import DELTA_INDEX
 from pullpush.storage.model_state import Slicing
 from pullpush.storage.sources import RECORD_BATCH_SIZE, Source
 from pullpush.transport.service import Call, Service
@@ -119,7 +120,9 @@ class ReplicaReads:
         return await _report_damage(call, source.read_snapshot_part(commit, index))
 
     async def _handle_filter(self, call: Call) -> Bytes:
-        round_number, attempt, _ = call.parse_blob()
+        round_number, attempt, index = call.parse_blob()
+        if index == DELTA_INDEX:
+            return self._chain.filter_files.get_delta(AttemptId(round_number, attempt))
         return await self._chain.filter_files.read_state(AttemptId(round_number, attempt))
 
     async def _handle_timings(self, call: Call, _: None) -> list[RoundTimings]:

@@ -21,11 +21,12 @@ from pullpush.protocol.messages import (
     RuleStateRequest,
     RunFailure,
 )
-from pullpush.protocol.records import NO_RESUMPTION, Manifest, Record, Resumption, RoundTimings
+from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Manifest, Record, Resumption, RoundTimings
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import check_address
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.replica.evaluation_copy import serve_evaluations
+from pullpush.server.replica.filter_files import fetch_delta
 from pullpush.server.replica.follower import Follower
 from pullpush.server.replica.head_model import write_snapshot
 from pullpush.server.replica.incoming_aggregate import receive_aggregate
@@ -236,7 +237,11 @@ class Replica(Service):
         async def prepare() -> None:
             await self._state.promise_ballot(request.ballot)
             await self._state.advance_chain(request.parent)
-            await self._chain.prepare_rule_state(request)
+            delta = request.rule_state
+            # Under the lock, or the follower could take the committed record first, and then fetch the whole state.
+            if isinstance(delta, str):
+                delta = await fetch_delta(self.transport, delta, AttemptId(request.parent.round + 1, request.attempt))
+            await self._chain.prepare_rule_state(request.parent, request.attempt, delta)
 
         await self._state.change_chain(prepare)
         return True
