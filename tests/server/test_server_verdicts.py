@@ -12,10 +12,12 @@ from pullpush.protocol import routes
 from pullpush.protocol.server_probes import ProbeResult, SlowServer
 from pullpush.server.coordinator.server_probes import find_cuts, find_slow_servers, has_recovered
 from pullpush.server.coordinator.server_verdicts import (
+    COMPARISON_INTERVAL,
     MAX_RECOVERY_CHECK_COUNT,
     RECOVERED_FACTOR,
     Load,
     RecoveryChecks,
+    SurveySchedule,
     ThroughputHistory,
     select_cut_aggregators,
 )
@@ -40,15 +42,20 @@ ONE_PER_SITE = create_servers(["a1", "b1", "c1", "d1"])
 AGGREGATORS = [server for server in TWO_PER_SITE if server.role == "aggregator"]
 
 
-def create_transport(servers, rates, get_factor=lambda target: 1):
-    """`rates` has those of the hosts and of the sites' links that differ from the defaults."""
+def create_transport(servers, rates, get_factor=lambda target: 1, busy_hosts=()):
+    """`rates` has those of the hosts and of the sites' links that differ from the defaults.
+
+    Workers use 98% of the link of each of `busy_hosts`.
+    """
     specs = {server.name: server for server in servers}
 
     async def call(witness, route, order, **options):
         ends = specs[witness], specs[order.target]
         limits = [rates.get(end.host, HOST_RATE) for end in ends]
         limits += [rates.get(end.site, SITE_RATE) for end in ends if ends[0].site != ends[1].site]
-        return ProbeResult(min(limits) * get_factor(order.target), peak_upload_rate=limits[1])
+        worker_rates = [0.98 * limit * (end.host in busy_hosts) for end, limit in zip(ends, limits, strict=False)]
+        echo_rate = min(*limits, limits[0] - worker_rates[0], limits[1] - worker_rates[1]) * get_factor(order.target)
+        return ProbeResult(echo_rate + worker_rates[1], echo_rate, peak_upload_rate=limits[1])
 
     return SimpleNamespace(call=call)
 
@@ -86,6 +93,18 @@ def test_two_slow_hosts_are_found():
 )
 def test_no_server_is_slow_without_a_much_faster_substitute(servers, rates):
     assert list_slow_names(servers, rates) == set()
+
+
+@pytest.mark.parametrize("servers", [TWO_PER_SITE, create_servers(["a1", "b1", "c1"])])
+def test_workers_that_saturate_any_set_of_hosts_cause_no_finding(servers):
+    hosts = sorted({server.host for server in servers})
+    for busy_hosts in (*itertools.combinations(hosts, 1), *itertools.combinations(hosts, 2), hosts[1:]):
+        assert list_slow_names(servers, {}, busy_hosts=busy_hosts) == set()
+
+
+def test_slow_host_is_found_while_workers_saturate_every_link():
+    busy_hosts = {server.host for server in TWO_PER_SITE}
+    assert list_slow_names(TWO_PER_SITE, {"d2": 1e6}, busy_hosts=busy_hosts) == {"aggregator-d2"}
 
 
 def test_only_aggregator_is_found_although_its_probes_get_a_small_share_of_its_link():
@@ -133,6 +152,44 @@ def test_recovery_is_relative_to_the_present_rate_of_the_substitute(rates, expec
     *others, target = AGGREGATORS
     finding = SlowServer(1e6, "aggregator-d1", SITE_RATE)
     assert asyncio.run(has_recovered(create_transport(AGGREGATORS, rates), target, finding, others, LOAD)) == expected
+
+
+@pytest.mark.parametrize(
+    ("rates", "busy_hosts", "expected"),
+    [
+        ({server.host: 5e6 for server in AGGREGATORS}, (), True),
+        ({}, [server.host for server in AGGREGATORS[:-1]], True),
+        ({"d2": 5e6}, (), False),
+    ],
+)
+def test_wrong_rate_in_a_finding_does_not_prevent_the_recovery(rates, busy_hosts, expected):
+    *others, target = AGGREGATORS
+    transport = create_transport(AGGREGATORS, rates, busy_hosts=busy_hosts)
+    finding, checks = SlowServer(5e6, "aggregator-d1", SITE_RATE), RecoveryChecks()
+
+    def run_check():
+        is_due = checks.is_comparison_due(target.name)
+        has_passed = asyncio.run(has_recovered(transport, target, finding, others, LOAD, is_comparison_due=is_due))
+        return checks.add_check(target.name, has_passed)
+
+    assert any(run_check() for _ in range(2 * COMPARISON_INTERVAL)) == expected
+
+
+def test_hung_workers_trigger_exponentially_fewer_surveys():
+    schedule = SurveySchedule()
+    assert [number for number in range(1, 100) if schedule.add_round(0.89, 100)] == [1, 2, 4, 8, 16, 32, 64]
+    assert schedule.add_round(0.6, 100)  # A further loss lowers the throughput.
+    assert not schedule.add_round(1, 100) and schedule.add_round(0.89, 100)
+
+
+@pytest.mark.parametrize("survey_seconds", [0.5, 3, 30])
+def test_surveys_that_are_always_due_take_a_fifth_of_the_time(survey_seconds):
+    schedule, now, pauses = SurveySchedule(), 0, []
+    for _ in range(10):
+        pauses.append(schedule.add_survey(now, now + survey_seconds))
+        now += survey_seconds + pauses[-1]
+    assert pauses[0] <= 5 and pauses[-4:] == [4 * survey_seconds] * 4
+    assert schedule.add_survey(now + 60, now + 60 + survey_seconds) == pauses[0]
 
 
 def test_each_relapse_doubles_the_checks_for_a_recovery():

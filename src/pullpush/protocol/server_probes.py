@@ -14,15 +14,19 @@ class ProbeResult(Struct, frozen=True):
     """Witness to leader."""
 
     rate: float
-    """The target's rate, sent plus received. It includes workers' bytes, so their traffic cannot lower it."""
+    """`echo_rate` plus the workers' traffic with all servers on the target's host, which therefore cannot lower it."""
+    echo_rate: float
+    """The probe's own rate, sent plus received. It is low if the link of either end is slow or busy."""
     peak_upload_rate: float
 
 
 class WorkerTraffic(Struct, frozen=True):
-    """Target to witness."""
+    """A server on the target's host to the witness."""
 
     byte_count: int
     """The bytes sent to and received from workers since the process started."""
+    counted_at: float
+    """The server's monotonic time at which it read `byte_count`."""
     peak_upload_rate: float
     """The target's highest rate of receiving from workers, in the open round or the previous round."""
 

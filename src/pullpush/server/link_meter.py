@@ -6,7 +6,7 @@ The server that measures is the witness, and the measured server is the target.
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 
 import numpy as np
 
@@ -20,7 +20,7 @@ from pullpush.transport.service import Call, Service
 PROBE_SECONDS = 0.5
 """A probe doubles its payload size until this time has passed or it has exchanged `ProbeOrder.byte_count` bytes."""
 ECHO_TIMEOUT_SECONDS = 2.0
-MAX_PROBE_SECONDS = PROBE_SECONDS + ECHO_TIMEOUT_SECONDS + 2 * CONNECT_TIMEOUT_SECONDS
+MAX_PROBE_SECONDS = PROBE_SECONDS + 3 * ECHO_TIMEOUT_SECONDS + 2 * CONNECT_TIMEOUT_SECONDS
 _STREAM_COUNT = 4
 _MIN_ECHO_SIZE = 2**16
 _MAX_ECHO_SIZE = 2**22
@@ -45,6 +45,28 @@ async def find_unreachable_servers(transport: Transport, names: list[str], timeo
 
     await gather_all(map(ping_server, names))
     return unreachable
+
+
+async def _read_worker_traffic(transport: Transport, names: Iterable[str]) -> dict[str, WorkerTraffic]:
+    """Returns the counters of the servers among `names` that answer within ECHO_TIMEOUT_SECONDS."""
+    counters = {}
+
+    async def read_counter(name: str) -> None:
+        with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
+            async with asyncio.timeout(ECHO_TIMEOUT_SECONDS):
+                counters[name] = await transport.call(name, routes.WORKER_TRAFFIC, None)
+
+    await gather_all(map(read_counter, names))
+    return counters
+
+
+def _sum_worker_rates(before: Mapping[str, WorkerTraffic], after: Mapping[str, WorkerTraffic]) -> float:
+    """Returns the total rate of the servers in `after`. A counter that a restart has lowered adds nothing."""
+    return sum(
+        max(last.byte_count - before[name].byte_count, 0) / seconds
+        for name, last in after.items()
+        if (seconds := last.counted_at - before[name].counted_at) > 0
+    )
 
 
 class LinkMeter:
@@ -74,7 +96,7 @@ class LinkMeter:
 
     async def _handle_worker_traffic(self, call: Call, _: None) -> WorkerTraffic:
         byte_count = self._accounts.received_byte_count + self._accounts.sent_byte_count
-        return WorkerTraffic(byte_count, max(self._peak_upload_rates.values(), default=0))
+        return WorkerTraffic(byte_count, time.monotonic(), max(self._peak_upload_rates.values(), default=0))
 
     async def _handle_ping_servers(self, call: Call, names: list[str]) -> set[str]:
         return await find_unreachable_servers(self._transport, names, ECHO_TIMEOUT_SECONDS)
@@ -82,8 +104,13 @@ class LinkMeter:
     async def _handle_probe_server(self, call: Call, order: ProbeOrder) -> ProbeResult:
         """Measures the target's throughput. The time includes the first request, so a stalling target is slow too."""
         transport, target = self._transport, order.target
+        host = transport.get_server(target).host
+        servers = (*transport.config.get_servers("aggregator"), *transport.config.get_servers("coordinator"))
+        # The host's other servers are read outside the timed interval, so that their stalls do not slow the target.
+        neighbors = {server.name for server in servers if server.host == host} - {target}
+        before = await _read_worker_traffic(transport, neighbors)
         started_at = time.monotonic()
-        before = await transport.call(target, routes.WORKER_TRAFFIC, None, idle_seconds=CONNECT_TIMEOUT_SECONDS)
+        before[target] = await transport.call(target, routes.WORKER_TRAFFIC, None, idle_seconds=CONNECT_TIMEOUT_SECONDS)
         byte_count, size = 0, _MIN_ECHO_SIZE
         while not byte_count or (byte_count < order.byte_count and time.monotonic() < started_at + PROBE_SECONDS):
             with contextlib.suppress(TimeoutError):  # The rate is then an upper bound.
@@ -91,6 +118,7 @@ class LinkMeter:
                     await gather_all(_send_echo(transport, target, size) for _ in range(_STREAM_COUNT))
             byte_count += 2 * _STREAM_COUNT * size
             size = min(2 * size, _MAX_ECHO_SIZE)
-        after = await transport.call(target, routes.WORKER_TRAFFIC, None, idle_seconds=CONNECT_TIMEOUT_SECONDS)
-        byte_count += max(after.byte_count - before.byte_count, 0)
-        return ProbeResult(byte_count / (time.monotonic() - started_at), after.peak_upload_rate)
+        last = await transport.call(target, routes.WORKER_TRAFFIC, None, idle_seconds=CONNECT_TIMEOUT_SECONDS)
+        echo_rate = byte_count / (time.monotonic() - started_at)
+        after = await _read_worker_traffic(transport, before.keys() - {target}) | {target: last}
+        return ProbeResult(echo_rate + _sum_worker_rates(before, after), echo_rate, last.peak_upload_rate)

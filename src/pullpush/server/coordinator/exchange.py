@@ -21,7 +21,7 @@ attempt on a slow link would fail.
 EXCHANGE_SLACK_SECONDS = 2.5
 """An exchange times out after this long plus three times its median duration, well before TCP reports a cut."""
 PIN_SECONDS = 300.0
-"""How long owners stay in the leader's site after a failed exchange, which may mean a cut between two other sites."""
+"""The longest time for which a failed exchange, which may mean a cut between two other sites, pins the owners."""
 SLOW_SITE_FACTOR = 1.5
 SLOW_SITE_SLACK_SECONDS = 0.1
 SLOW_SITE_WINDOW_SIZE = 3
@@ -65,6 +65,14 @@ class Exchange:
         """Whether all owners must be in the leader's site, the only site known to reach every live aggregator."""
         return time.monotonic() < self._pinned_until
 
+    @property
+    def was_late(self) -> bool:
+        """Whether the last exchange exceeded the timeout that applies without pinned owners."""
+        return bool(self._durations) and self._durations[-1] > self._compute_timeout()
+
+    def _compute_timeout(self) -> float:
+        return EXCHANGE_SLACK_SECONDS + 3 * statistics.median(self._durations)
+
     async def run(
         self,
         orders: Orders,
@@ -93,7 +101,7 @@ class Exchange:
         if is_timeout_long:
             timeout_seconds = max(LONG_TIMEOUT_SECONDS, 3 * max(self._durations, default=0))
         else:
-            timeout_seconds = EXCHANGE_SLACK_SECONDS + 3 * statistics.median(self._durations)
+            timeout_seconds = self._compute_timeout()
         send_plans(orders, add_result)
         try:
             is_done = await changed.wait_until(lambda: errors or not pending.total(), timeout_seconds)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import AsyncIterator, Iterable, Sequence, Set
 
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
@@ -13,6 +12,7 @@ from pullpush.server.coordinator.server_verdicts import (
     RECOVERED_FACTOR,
     Load,
     is_host_bottleneck,
+    is_witness_faster,
     plan_comparison,
     select_witness,
 )
@@ -54,21 +54,25 @@ async def _compare_server(
         return None
     witness, substitute = comparison
     is_borrowing = suspect.role == "aggregator" and substitute.site != suspect.site
-    best_rate, worst_rate = 0.0, math.inf
+    own_results, other_results = [], []
     for count in range(1, UNCLEAR_CONFIRMATION_COUNT + 1):
         own = await _probe_server(transport, witness, suspect, load)
         other = own and await _probe_server(transport, witness, substitute, load)
         if not (own and other):
             return None
-        best_rate, worst_rate = max(best_rate, own.rate), min(worst_rate, other.rate)
+        own_results.append(own)
+        other_results.append(other)
+        best_rate = max(result.rate for result in own_results)
+        worst_rate = min(result.rate for result in other_results)
         finding = SlowServer(best_rate, substitute.name, worst_rate)
         if not load.is_slower(best_rate, worst_rate):
             return None
         if is_borrowing and not is_host_bottleneck(finding, own.peak_upload_rate, load):
             return None
-        if count >= CONFIRMATION_COUNT and CLEAR_FACTOR * best_rate < worst_rate:
-            break
-    return finding
+        is_clear = count >= CONFIRMATION_COUNT and CLEAR_FACTOR * best_rate < worst_rate
+        if (is_clear or count == UNCLEAR_CONFIRMATION_COUNT) and is_witness_faster(own_results, other_results):
+            return finding
+    return None
 
 
 async def find_slow_servers(
@@ -86,21 +90,27 @@ async def find_slow_servers(
 
 
 async def has_recovered(
-    transport: Transport, target: ServerSpec, finding: SlowServer, servers: Sequence[ServerSpec], load: Load
+    transport: Transport,
+    target: ServerSpec,
+    finding: SlowServer,
+    servers: Sequence[ServerSpec],
+    load: Load,
+    *,
+    is_comparison_due: bool = False,
 ) -> bool:
     """Returns whether `target` is fast enough in one probe, or has no substitute left among `servers`."""
     if not (comparison := plan_comparison(target, dict.fromkeys(servers, 0.0), set())):
         return True
     if not (own := await _probe_server(transport, comparison.witness, target, load)):
         return False
-    reference_rate = finding.substitute_rate
-    # The substitute may have slowed since the finding. Probing it is expensive, so that waits until `target` improves.
-    is_unclear = own.rate > RECOVERED_FACTOR * finding.rate and load.is_slower(
-        own.rate, reference_rate, RECOVERED_FACTOR
-    )
-    if is_unclear and (other := await _probe_server(transport, *comparison, load)):
-        reference_rate = other.rate
-    return not load.is_slower(own.rate, reference_rate, RECOVERED_FACTOR)
+    if not load.is_slower(own.rate, finding.substitute_rate, RECOVERED_FACTOR):
+        return True
+    # The substitute may have slowed since the finding. Probing it is expensive, so most checks omit that.
+    should_compare = is_comparison_due or own.rate > RECOVERED_FACTOR * finding.rate
+    if not (should_compare and (other := await _probe_server(transport, *comparison, load))):
+        return False
+    is_slower = load.is_slower(own.rate, other.rate, RECOVERED_FACTOR)
+    return not (is_slower and is_witness_faster([own], [other], RECOVERED_FACTOR))
 
 
 async def check_pairs(transport: Transport, pairs: Iterable[tuple[str, str]]) -> dict[tuple[str, str], bool]:
@@ -126,14 +136,19 @@ async def check_pairs(transport: Transport, pairs: Iterable[tuple[str, str]]) ->
     return {pair: is_reachable for pair, is_reachable in results.items() if is_reachable or silent.isdisjoint(pair)}
 
 
-async def find_cuts(transport: Transport, aggregators: Sequence[ServerSpec]) -> frozenset[tuple[str, str]]:
-    """Returns the pairs of `aggregators` in different sites of which the first repeatedly cannot reach the second."""
-    pairs = [
+def list_site_pairs(aggregators: Sequence[ServerSpec]) -> list[tuple[str, str]]:
+    """Returns the ordered pairs of `aggregators` that are in different sites and on different hosts."""
+    return [
         (source.name, target.name)
         for source in aggregators
         for target in aggregators
         if source.site != target.site and source.host != target.host
     ]
+
+
+async def find_cuts(transport: Transport, aggregators: Sequence[ServerSpec]) -> frozenset[tuple[str, str]]:
+    """Returns the pairs of `aggregators` in different sites of which the first repeatedly cannot reach the second."""
+    pairs = list_site_pairs(aggregators)
     for _ in range(CONFIRMATION_COUNT):
         pairs = [pair for pair, is_reachable in (await check_pairs(transport, pairs)).items() if not is_reachable]
     return frozenset(pairs)

@@ -3,13 +3,14 @@
 See journal/slow-hosts.md.
 """
 
+import math
 import statistics
 from collections import Counter, deque
 from collections.abc import Collection, Hashable, Mapping, Sequence, Set
 from typing import NamedTuple
 
 from pullpush.config import ServerSpec
-from pullpush.protocol.server_probes import SlowServer
+from pullpush.protocol.server_probes import ProbeResult, SlowServer
 
 SLOW_FACTOR = 3
 RECOVERED_FACTOR = 2
@@ -19,8 +20,13 @@ MIN_DELAY_FRACTION = 0.1
 """A server that delays a round by less than this fraction, or than MIN_DELAY_SECONDS, never counts as slow."""
 SUSTAINED_UPLOAD_SECONDS = 2.0
 THROUGHPUT_FRACTION = 0.9
+SURVEY_PAUSE_FACTOR = 4
+"""After a survey without a finding, the next waits for this multiple of its duration. Workers can trigger surveys."""
+FIRST_MAX_PAUSE_SECONDS = 5.0
 RECOVERY_CHECK_COUNT = 3
 MAX_RECOVERY_CHECK_COUNT = 96
+COMPARISON_INTERVAL = 12
+"""Every this many failed checks, the substitute is probed again, since its rate in a finding may be wrong by now."""
 
 
 class Load(NamedTuple):
@@ -60,6 +66,15 @@ def plan_comparison(suspect: ServerSpec, rates: Mapping[ServerSpec, float], susp
             if witness.host != substitute.host and (witness.site != substitute.site or witness.site == suspect.site):
                 return Comparison(witness, substitute)
     return None
+
+
+def is_witness_faster(own: Sequence[ProbeResult], other: Sequence[ProbeResult], factor: float = SLOW_FACTOR) -> bool:
+    """Returns whether the witness exchanged `factor` times more with the substitute (`other`) than with the suspect.
+
+    If not, its own link may be the bottleneck, and the substitute's `rate` may be high only from the workers' traffic.
+    """
+    own_rate = statistics.median_high(result.echo_rate for result in own)
+    return factor * own_rate < statistics.median_low(result.echo_rate for result in other)
 
 
 def is_host_bottleneck(finding: SlowServer, peak_upload_rate: float, load: Load) -> bool:
@@ -111,16 +126,51 @@ class ThroughputHistory:
         return has_dropped
 
 
+class SurveySchedule:
+    """Decides which rounds trigger a survey, and limits the share of the time that surveys without a finding take."""
+
+    def __init__(self) -> None:
+        self._history = ThroughputHistory()
+        self._incomplete_count = 0
+        self._max_pause_seconds = FIRST_MAX_PAUSE_SECONDS
+        self._full_pause_ends_at = -math.inf
+
+    def add_round(self, accepted_fraction: float, steps_per_second: float) -> bool:
+        """Returns whether the round's throughput dropped, or it is the 1st, 2nd, 4th, ... incomplete round in a row."""
+        self._incomplete_count = self._incomplete_count + 1 if accepted_fraction < THROUGHPUT_FRACTION else 0
+        has_dropped = self._history.add_round(accepted_fraction * steps_per_second)
+        return has_dropped or self._incomplete_count.bit_count() == 1
+
+    def add_survey(self, started_at: float, ended_at: float) -> float:
+        """Returns the pause after a survey without a finding.
+
+        A long survey often has a suspect that the next one confirms, so the pause has a limit. That limit doubles with
+        each survey that starts at most FIRST_MAX_PAUSE_SECONDS after the end of its predecessor's full pause.
+        """
+        is_early = started_at <= self._full_pause_ends_at + FIRST_MAX_PAUSE_SECONDS
+        full_seconds = SURVEY_PAUSE_FACTOR * (ended_at - started_at)
+        limit = 2 * self._max_pause_seconds if is_early else 0
+        self._max_pause_seconds = max(min(limit, full_seconds), FIRST_MAX_PAUSE_SECONDS)
+        self._full_pause_ends_at = ended_at + full_seconds
+        return min(full_seconds, self._max_pause_seconds)
+
+
 class RecoveryChecks:
     """Counts consecutive passed checks. Each repeated finding about a key doubles the count that recovery needs."""
 
     def __init__(self) -> None:
         self._passed_counts = Counter[Hashable]()
+        self._failed_counts = Counter[Hashable]()
         self._recovery_counts = Counter[Hashable]()
+
+    def is_comparison_due(self, key: Hashable) -> bool:
+        """Returns whether the next check of the server `key` may fail only against a new probe of its substitute."""
+        return self._passed_counts[key] > 0 or (self._failed_counts[key] + 1) % COMPARISON_INTERVAL == 0
 
     def add_check(self, key: Hashable, has_passed: bool | None) -> bool:
         """Records a check of the server or the cut `key`, and returns whether `key` has now recovered."""
         self._passed_counts[key] = self._passed_counts[key] + 1 if has_passed else 0
+        self._failed_counts[key] += not has_passed
         if self._passed_counts[key] < min(RECOVERY_CHECK_COUNT << self._recovery_counts[key], MAX_RECOVERY_CHECK_COUNT):
             return False
         del self._passed_counts[key]

@@ -2,8 +2,8 @@
 
 A survey starts when a round is overdue, lacks a tenth of the connected workers or has a tenth less throughput than
 usual, and after SURVEY_INTERVAL_SECONDS. A server on a third host then probes each suspect and a substitute with the
-same role; `server_verdicts` has the thresholds. Workers can cause a survey, but cannot change its result, since their
-bytes count toward the probed server's rate. A uniformly slow site or fleet gives no finding.
+same role; `server_verdicts` has the thresholds. Workers can cause a survey, but cannot cause a finding, since their
+bytes count toward the probed host's rate. A uniformly slow site or fleet gives no finding.
 
 After a failed attempt, the aggregators ping those of the other sites. One that cannot reach some that its site's other
 aggregators do reach is avoided. If two whole sites are cut from each other, the leader's site owns all slices.
@@ -22,31 +22,35 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, race
+from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, maintain_tasks
 from pullpush.config import ServerSpec
 from pullpush.protocol import routes
 from pullpush.protocol.server_probes import ServerFindings, SlowServer
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.eligibility import Eligibility
 from pullpush.server.coordinator.exchange import EXCHANGE_SLACK_SECONDS
-from pullpush.server.coordinator.server_probes import check_pairs, find_cuts, find_slow_servers, has_recovered
+from pullpush.server.coordinator.server_probes import (
+    check_pairs,
+    find_cuts,
+    find_slow_servers,
+    has_recovered,
+    list_site_pairs,
+)
 from pullpush.server.coordinator.server_verdicts import (
-    THROUGHPUT_FRACTION,
     Load,
     RecoveryChecks,
-    ThroughputHistory,
+    SurveySchedule,
     select_cut_aggregators,
 )
 from pullpush.server.coordinator.term import Term
 
 SURVEY_INTERVAL_SECONDS = 300.0
 """The longest time between two surveys (probes of all servers), so that a gradual slowdown is found."""
-SURVEY_PAUSE_FACTOR = 4
-"""After a survey without a finding, the next waits for this multiple of its duration. Workers can trigger surveys."""
 OVERDUE_FACTOR = 1.25
 RECHECK_SECONDS = 5.0
 STALL_SECONDS = 30.0
 """A round that lacks its quorum this long after its deadline uses every server again."""
+_PIN_KEY = "pinned owners"
 
 _logger = logging.getLogger(__name__)
 
@@ -65,6 +69,7 @@ class ServerWatch:
         self._collector = collector
         self._eligibility = eligibility
         self._recovery_checks = RecoveryChecks()
+        self._schedule = SurveySchedule()
         self._is_survey_due = asyncio.Event()
         self._change_lock = asyncio.Lock()
         self._stalled_round: int | None = None
@@ -73,8 +78,13 @@ class ServerWatch:
         self._apply_findings()
 
     async def run(self) -> None:
-        """Probes the servers and rechecks the findings. Never returns."""
-        await race(self._watch_rounds(), self._run_surveys(), self._watch_attempts(), self._recheck_findings())
+        """Probes the servers and rechecks the findings. Never returns.
+
+        The rounds do not depend on these loops, so one that raises is logged and restarted, and the term continues.
+        """
+        loops = self._watch_rounds, self._run_surveys, self._watch_attempts, self._recheck_findings
+        loops_by_name = {loop.__name__: loop for loop in loops}
+        await maintain_tasks(loops_by_name.keys, lambda name: loops_by_name[name]())
 
     def _list_servers(self) -> list[ServerSpec]:
         """Returns the aggregators and the coordinators that answer and are not avoided."""
@@ -99,7 +109,6 @@ class ServerWatch:
     async def _watch_rounds(self) -> None:
         """Asks for a survey when a round is overdue, lacks many workers, or has a low throughput."""
         collector, run = self._collector, self._term.run
-        history = ThroughputHistory()
         timeout_seconds = run.head.next_deadline_seconds and OVERDUE_FACTOR * run.head.next_deadline_seconds + 1
         while True:
             state, opened_at = collector.state, collector.opened_at
@@ -110,7 +119,7 @@ class ServerWatch:
             timeout_seconds = OVERDUE_FACTOR * seconds + 1
             accepted_fraction = len(run.head.sealed) / max(len(collector.fleet.connected), len(run.head.sealed))
             step_count = statistics.median(member.steps for member in run.head.sealed)
-            if history.add_round(accepted_fraction * step_count / seconds) or accepted_fraction < THROUGHPUT_FRACTION:
+            if self._schedule.add_round(accepted_fraction, step_count / seconds):
                 self._is_survey_due.set()
 
     async def _run_surveys(self) -> None:
@@ -121,7 +130,7 @@ class ServerWatch:
             self._is_survey_due.clear()
             started_at = time.monotonic()
             if not self._term.run.head.commit.is_final and not await self._survey_servers():
-                await asyncio.sleep(min(SURVEY_PAUSE_FACTOR * (time.monotonic() - started_at), RECHECK_SECONDS))
+                await asyncio.sleep(self._schedule.add_survey(started_at, time.monotonic()))
 
     async def _survey_servers(self) -> bool:
         """Probes all servers, and returns whether any was found slow."""
@@ -165,7 +174,15 @@ class ServerWatch:
             for name, finding in findings.slow_servers.items():
                 if target := self._term.config.servers.get(name):
                     servers, load = self._list_servers(), self._estimate_load()
-                    if checks.add_check(name, await has_recovered(self._transport, target, finding, servers, load)):
+                    has_passed = await has_recovered(
+                        self._transport,
+                        target,
+                        finding,
+                        servers,
+                        load,
+                        is_comparison_due=checks.is_comparison_due(name),
+                    )
+                    if checks.add_check(name, has_passed):
                         recovered.add(name)
             await self._change_findings(
                 lambda old: ServerFindings(
@@ -173,6 +190,16 @@ class ServerWatch:
                     old.cuts - recovered_cuts,  # noqa: B023
                 )
             )
+            if collector.exchange.is_pinned and checks.add_check(_PIN_KEY, await self._is_pin_unneeded()):
+                collector.exchange.unpin_owners()
+
+    async def _is_pin_unneeded(self) -> bool:
+        """Returns whether the exchange works in its usual time again, and every aggregator reaches the other sites'."""
+        collector = self._collector
+        if self._eligibility.findings.cuts or collector.abandoned_count or collector.exchange.was_late:
+            return False
+        pairs = list_site_pairs([server for server in self._list_servers() if server.role == "aggregator"])
+        return all(map((await check_pairs(self._transport, pairs)).get, pairs))
 
     async def _change_findings(self, change: Callable[[ServerFindings], ServerFindings]) -> None:
         """Applies `change`, and informs the standbys first, since a finding about this coordinator ends its term."""

@@ -7,7 +7,7 @@ import time
 from collections.abc import Mapping
 from concurrent.futures import Future
 
-from pullpush.concurrency import LoopThread
+from pullpush.concurrency import LoopThread, start_task
 from pullpush.errors import ConfigError
 from pullpush.protocol.audit import AuditOrder, ReplayEnvironment
 from pullpush.protocol.layout import Array
@@ -40,7 +40,7 @@ class AuditLink:
         self._thread = thread
         self._connection = connection
         self._staging: Future[None] | None = None
-        thread.submit(serve_state_requests(connection, store))
+        thread.loop.call_soon_threadsafe(lambda: start_task(serve_state_requests(connection, store)))  # Logs a failure.
 
     @property
     def order(self) -> AuditOrder:
