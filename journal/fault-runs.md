@@ -26,7 +26,7 @@ The product's code was that of commit 81ef120, apart from comments and help text
 | 10911 | `--replica-count 5`; 300,000 parameters | 21 | 213 | 0 |
 
 The first four had [failed liveness checks](#development-builds-of-050) on an overloaded machine. Three repeated their logged plans. Seed 9900 had failed before its first fault, so its plan is unknown.
-They now pass, though on later code, which supports overload as the cause without proving it.
+They now pass, though on later code, which supports overload as the cause without proving it. [A deliberate overload](bugs/hang-1073-leases-under-overload.md) later reproduced the failures.
 
 | Faults, of 158 of the 200 kinds | Count |
 |---|--:|

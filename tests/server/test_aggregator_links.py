@@ -149,8 +149,9 @@ def test_new_leader_waits_for_a_holder_whose_link_is_open_and_logs_a_link_that_e
         transport = SimpleNamespace(subscribe=subscribe, get_server=config.servers.get, known_servers=known_servers)
         leader = config.get_servers("coordinator")[0]
         service = SimpleNamespace(transport=transport, name=leader.name, spec=leader)
-        run_state = SimpleNamespace(slicing=create_slicing())
-        term = SimpleNamespace(config=config, service=service, run=run_state, membership=None)
+        run_state = SimpleNamespace(slicing=create_slicing(), head=SimpleNamespace(round=0))
+        log = SimpleNamespace(lease_backoff=SimpleNamespace(factor=1))
+        term = SimpleNamespace(config=config, service=service, run=run_state, membership=None, log=log)
         links = aggregator_links.AggregatorLinks(term, lambda: ANNOUNCEMENT, lambda *_: None, lambda: None)
 
         async def wait_for_reports():

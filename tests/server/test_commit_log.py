@@ -102,6 +102,20 @@ def test_etcd_log_swaps_only_for_the_newest_epoch_and_head(etcd_cluster):
     asyncio.run(check_log())
 
 
+def test_long_lease_of_an_overload_ends_early_once_the_backoff_has_decayed(etcd_cluster, monkeypatch):
+    async def take_over():
+        async with open_etcd_log(etcd_cluster.config) as first, open_etcd_log(etcd_cluster.config) as second:
+            assert await first.acquire_leadership("first", set())  # For 1000 s.
+            monkeypatch.setattr(etcd_log, "compute_lease_seconds", lambda config, name: 500)
+            assert await second.acquire_leadership("second", set()) is None
+            monkeypatch.setattr(etcd_log, "compute_lease_seconds", lambda config, name: 1)
+            async with asyncio.timeout(60):
+                while await second.acquire_leadership("second", set()) is None:
+                    await asyncio.sleep(0.1)
+
+    asyncio.run(take_over())
+
+
 def test_damaged_sqlite_head_moves_every_process_to_a_new_file_and_fences_the_leader(tmp_path):
     """SQLite has no checksums."""
     first, second = (sqlite_log.SqliteLog(tmp_path / "log.sqlite") for _ in range(2))

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from pullpush.config import ServerSpec
+from pullpush.server.commit_log.lease_backoff import LeaseBackoff
 from pullpush.server.coordinator.host_loss import find_lost_workers, is_host_answering, wait_for_host_loss
 from pullpush.server.coordinator.peer_watch import PeerWatch
 from pullpush.server.coordinator.placement import place_slices
@@ -78,7 +79,7 @@ def test_standby_finds_the_lost_hosts_of_the_leaders_site(listener, server):
         await asyncio.Future()
 
     async def watch_peers():
-        watch = PeerWatch(SimpleNamespace(config=config, call=call, fetch=call), "own")
+        watch = PeerWatch(SimpleNamespace(config=config, call=call, fetch=call), "own", LeaseBackoff())
         task = asyncio.create_task(watch.run())
         assert await watch.changed.wait_until(lambda: watch.lost_hosts, 30)
         task.cancel()
@@ -108,7 +109,7 @@ def test_standby_tells_a_frozen_host_from_a_stopped_leader(listener, server, is_
             await asyncio.Future()
 
     async def watch_peers():
-        watch = PeerWatch(SimpleNamespace(config=config, call=call, fetch=fetch), "own")
+        watch = PeerWatch(SimpleNamespace(config=config, call=call, fetch=fetch), "own", LeaseBackoff())
         task = asyncio.create_task(watch.run())
         assert await watch.changed.wait_until(lambda: watch.suspects and watch.lost_hosts == expected, 30)
         task.cancel()

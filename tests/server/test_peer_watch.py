@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from pullpush.errors import UnavailableError
+from pullpush.server.commit_log.lease_backoff import LeaseBackoff
 from pullpush.server.coordinator.peer_watch import PeerWatch
 
 
@@ -29,7 +30,7 @@ def test_coordinator_is_lost_only_if_a_majority_suspects_it(replies, expected):
     async def watch_peers():
         config = SimpleNamespace(get_servers=lambda role: [SimpleNamespace(name=name) for name in ("own", *replies)])
         config.servers, config.document = {}, SimpleNamespace(workers=())
-        watch = PeerWatch(SimpleNamespace(config=config, call=call), "own")
+        watch = PeerWatch(SimpleNamespace(config=config, call=call), "own", LeaseBackoff())
         task = asyncio.create_task(watch.run())
         while probed != replies.keys():
             await asyncio.sleep(0.01)

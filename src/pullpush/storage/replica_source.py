@@ -212,7 +212,9 @@ class ReplicaSource(Source):
                 async with asyncio.timeout(STATUS_TIMEOUT_SECONDS), self._call_semaphores[name]:
                     if has_returned:
                         return
-                    replies[name] = await self._transport.call(name, route, message)
+                    # Cancelling the call would close its connection, so that a slow handshake would never complete.
+                    call = self._transport.call(name, route, message, idle_seconds=READ_IDLE_SECONDS)
+                    replies[name] = await asyncio.shield(start_task(call))
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self.record_failure(name)
             if isinstance(status := replies.get(name), ReplicaStatus):

@@ -72,12 +72,15 @@ class EtcdLog(CommitLog):
     is_witness = True  # An empty member with no quorum to catch up from waits for every replica.
 
     def __init__(self, transport: Transport, site: str) -> None:
+        super().__init__()
         self._transport = transport
         self._site = site
         self._client = EtcdClient(create_tls_context(transport.config, ETCD_CLIENT))
         self._preferred_name = ""
         self._damaged_name = ""
         self._lease_id = ""
+        self._shortest_lease_id = ""
+        """The last lease of another coordinator that had no backoff, so that its expiry needs no polling."""
 
     async def _post_to_member(
         self, member: ServerSpec, path: str, body: dict[str, Any], check_reply: _ReplyCheck | None = None
@@ -191,12 +194,27 @@ class EtcdLog(CommitLog):
             raise DeposedError(f"the commit log refused its id from epoch {epoch}")
         await super().register_id(epoch, log_id)
 
+    async def _is_overdue(self, entry: dict[str, str]) -> bool:
+        """Returns whether the lease of the leader key `entry` would have expired if it had the current backoff.
+
+        etcd cannot shorten a lease, so a term that began in an overload keeps a long one.
+        """
+        if entry["lease"] == self._shortest_lease_id:
+            return False
+        reply = await self._post("lease/timetolive", {"ID": entry["lease"]})
+        granted_seconds, remaining_seconds = int(reply.get("grantedTTL", 0)), int(reply.get("TTL", 0))
+        shortest_seconds = compute_lease_seconds(self._transport.config, b64decode(entry["value"]).decode())
+        if granted_seconds <= shortest_seconds:
+            self._shortest_lease_id = entry["lease"]
+        # etcd rounds the remaining time down to whole seconds.
+        return granted_seconds - (remaining_seconds + 1) >= self.lease_backoff.factor * shortest_seconds
+
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
         await self._select_cluster()
         entry = await self._read_leader()
-        if entry and entry["value"] not in map(encode_base64, (name, *lost)):
+        if entry and entry["value"] not in map(encode_base64, (name, *lost)) and not await self._is_overdue(entry):
             return None
-        lease_seconds = compute_lease_seconds(self._transport.config, name)
+        lease_seconds = self.lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
         self._lease_id = (await self._post("lease/grant", {"TTL": lease_seconds}))["ID"]
         transaction = {
             "compare": [_compare_revision(LEADER_KEY, int(entry.get("mod_revision", 0)))],

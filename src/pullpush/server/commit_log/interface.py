@@ -14,6 +14,7 @@ from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
 from pullpush.protocol.roster import Dismissal, Revocation
+from pullpush.server.commit_log.lease_backoff import LeaseBackoff
 
 LEASE_SECONDS = 2
 _LEASE_SECONDS_PER_WORKER = 0.025
@@ -99,6 +100,9 @@ class CommitLog(ABC):
     """The newest id that the replicas have reported. `acquire_leadership` skips the clusters that it supersedes."""
     registered_id = NO_LOG_ID
     """The log's own id, as of `acquire_leadership` or `register_id`."""
+
+    def __init__(self) -> None:
+        self.lease_backoff = LeaseBackoff()
 
     async def read_witness_head(self, log_id: LogId) -> Record | None:
         """Returns the newest head on a majority of the listed etcd members, or None unless they have `log_id`."""

@@ -93,6 +93,7 @@ class SqliteLog(CommitLog):
     """
 
     def __init__(self, path: Path) -> None:
+        super().__init__()
         self._path = path
         self._file_index = 0
         self._lock = threading.Lock()
@@ -151,7 +152,7 @@ class SqliteLog(CommitLog):
         (leader, epoch, renewed_at, _, _), _ = await self._run_query(_read_row)
         now = time.monotonic()
         # abs() also expires a lease from before a reboot, when the monotonic clock was ahead.
-        if leader not in (None, name, *lost) and abs(now - renewed_at) <= LEASE_SECONDS:
+        if leader not in (None, name, *lost) and abs(now - renewed_at) <= self.lease_backoff.factor * LEASE_SECONDS:
             return None
         _, is_acquired = await self._execute_statement(
             "UPDATE log SET leader = ?, epoch = epoch + 1, renewed_at = ? WHERE epoch = ?", name, now, epoch

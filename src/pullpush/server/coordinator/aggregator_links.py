@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Set
 
 import msgspec
@@ -21,6 +22,7 @@ from pullpush.protocol.messages import (
 from pullpush.protocol.records import Manifest
 from pullpush.server.aggregator.leader_link import HEARTBEAT_SECONDS
 from pullpush.server.commit_log.interface import compute_lease_seconds
+from pullpush.server.commit_log.lease_backoff import MAX_FACTOR
 from pullpush.server.coordinator.host_loss import wait_for_host_loss
 from pullpush.server.coordinator.term import Term
 from pullpush.transport.fragments import FragmentedSocket
@@ -58,6 +60,8 @@ class AggregatorLinks:
         self._open_names: set[str] = set()
         self._end_reasons: dict[str, str] = {}
         """By aggregator: why its last link has ended, or could not be opened."""
+        self._loss_counts = Counter[tuple[int, str | None]]()
+        """The number of lost links by the head's round and the aggregator's incarnation."""
         self._version = 0
         self._discarded_tokens: dict[str, list[int]] = {}
         self._plans: dict[str, list[ReducePlan]] = {}
@@ -128,6 +132,11 @@ class AggregatorLinks:
         """Returns how long the link to `name` may carry no data. Like a lease, it grows with the load of the hosts."""
         return max(compute_lease_seconds(self._term.config, server) for server in (name, self._term.service.name))
 
+    def _compute_backoff_factor(self, name: str) -> int:
+        """Returns the factor on the idle timeout. It doubles with each link to one process that a round has lost."""
+        loss_count = self._loss_counts[self._term.run.head.round, self.live.get(name)]
+        return max(self._term.log.lease_backoff.factor, min(1 << loss_count, MAX_FACTOR))
+
     def _list_aggregators(self) -> list[str]:
         return [server.name for server in self._term.config.get_servers("aggregator")]
 
@@ -176,6 +185,9 @@ class AggregatorLinks:
     def _end_link(self, name: str, reason: str) -> None:
         if name in self.live:
             _logger.warning("lost the link to %s: %s", name, reason)
+            number = self._term.run.head.round
+            self._loss_counts = Counter({key: count for key, count in self._loss_counts.items() if key[0] == number})
+            self._loss_counts[number, self.live[name]] += 1
         elif reason != self._end_reasons.get(name):
             level = logging.WARNING if name in self._open_names else logging.INFO
             _logger.log(level, "the link to %s ended before its first report: %s", name, reason)
@@ -214,7 +226,8 @@ class AggregatorLinks:
     async def _receive_reports(self, name: str, socket: FragmentedSocket) -> str:
         idle_seconds = self._compute_idle_timeout(name)
         while True:
-            report = msgspec.msgpack.decode(await socket.receive_message(idle_seconds), type=AggregatorReport)
+            message = await socket.receive_message(self._compute_backoff_factor(name) * idle_seconds)
+            report = msgspec.msgpack.decode(message, type=AggregatorReport)
             if report.placement:
                 self._first_placements.setdefault(name, report.placement)
             if self.live.get(name) != report.incarnation:

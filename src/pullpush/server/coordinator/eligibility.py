@@ -1,10 +1,11 @@
 """Decides whether a coordinator may lead, or must yield to another because of a local problem."""
 
+import logging
 import math
 import time
 from collections.abc import Callable, Set
 
-from pullpush.concurrency import race
+from pullpush.concurrency import race, start_task
 from pullpush.config import ClusterFile
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
@@ -12,6 +13,7 @@ from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.server_list import check_address
 from pullpush.protocol.server_probes import ServerFindings
 from pullpush.server.commit_log.interface import LEASE_SECONDS, CommitLog
+from pullpush.server.commit_log.lease_backoff import HALVING_SECONDS
 from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.peer_watch import PeerWatch
 from pullpush.server.coordinator.worker_isolation import WorkerIsolation
@@ -19,6 +21,8 @@ from pullpush.transport.service import Call, Service
 
 YIELD_SECONDS = 3 * LEASE_SECONDS
 YIELD_INTERVAL_SECONDS = 60.0
+
+_logger = logging.getLogger(__name__)
 
 
 class Eligibility:
@@ -34,7 +38,7 @@ class Eligibility:
         self._log = log
         self._connected = connected
         self._get_view = get_view
-        self.watch = PeerWatch(service.transport, service.name)
+        self.watch = PeerWatch(service.transport, service.name, log.lease_backoff)
         self.instance_check = InstanceCheck(service)
         self._isolation = WorkerIsolation(
             service, connected, lambda: service.roster.find_revoked_indices(get_view().revoked)
@@ -48,6 +52,7 @@ class Eligibility:
         service.add_message_route(routes.SUSPECTS, self._handle_suspects)
         service.add_message_route(routes.SUBSCRIBERS, self._handle_subscribers)
         service.add_message_route(routes.SET_FINDINGS, self._handle_set_findings)
+        service.add_message_route(routes.RAISE_LEASE_FACTOR, self._handle_raise_lease_factor)
 
     async def run(self) -> None:
         """Runs the checks of the peers, of this process's address and of its workers. Never returns."""
@@ -74,6 +79,17 @@ class Eligibility:
             self.watch.set_eligible(False)  # A successor then need not wait for the lease to expire.
             raise UnavailableError(self._yield_reason)
 
+    def double_lease(self) -> None:
+        """Doubles the lease on every coordinator, since this one lost it while alive and before its first commit."""
+        backoff, transport = self._log.lease_backoff, self._service.transport
+        backoff.raise_factor(2 * backoff.factor)
+        _logger.warning("no round was committed before the lease expired; its factor is now %d", backoff.factor)
+        for peer in transport.config.get_servers("coordinator"):
+            if peer.name != self._service.name:
+                start_task(
+                    transport.call(peer.name, routes.RAISE_LEASE_FACTOR, backoff.factor, idle_seconds=HALVING_SECONDS)
+                )
+
     def _find_yield_reason(self) -> str | None:
         config, view = self._service.config, self._get_view()
         newest_revision = max((status.file_revision for status in view.statuses.values()), default=0)
@@ -87,6 +103,10 @@ class Eligibility:
 
     async def _handle_set_findings(self, call: Call, findings: ServerFindings) -> bool:
         self.findings = findings
+        return True
+
+    async def _handle_raise_lease_factor(self, call: Call, factor: int) -> bool:
+        self._log.lease_backoff.raise_factor(factor)
         return True
 
     async def _handle_suspects(self, call: Call, _: None) -> set[str]:

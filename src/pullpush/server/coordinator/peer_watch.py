@@ -7,6 +7,7 @@ from pullpush.concurrency import TRANSIENT_ERRORS, Signal, maintain_tasks, race
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.commit_log.interface import compute_lease_seconds
+from pullpush.server.commit_log.lease_backoff import LeaseBackoff
 from pullpush.server.coordinator.host_loss import find_silent_hosts
 from pullpush.server.link_meter import find_unreachable_servers
 from pullpush.transport.client import Transport
@@ -22,9 +23,10 @@ class PeerWatch:
     the commit log fences commits. See journal/failover.md.
     """
 
-    def __init__(self, transport: Transport, name: str) -> None:
+    def __init__(self, transport: Transport, name: str, lease_backoff: LeaseBackoff) -> None:
         self._transport = transport
         self._name = name
+        self._lease_backoff = lease_backoff
         self.suspects: set[str] = set()
         self.lost_hosts: dict[str, set[str]] = {}
         """By suspect: its host if that is lost or frozen, and with a lost one the lost aggregator hosts of its site."""
@@ -96,7 +98,7 @@ class PeerWatch:
 
     async def _probe_peer(self, name: str) -> None:
         while True:
-            lease_seconds = compute_lease_seconds(self._transport.config, name)
+            lease_seconds = self._lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
             try:
                 async with asyncio.timeout(lease_seconds):
                     self._peer_suspects[name] = await race(

@@ -66,6 +66,8 @@ class Coordinator(Service):
         self._replicas = ReplicaGroup(self.transport)
         self._replica_view = ReplicaView(config, {})
         self._is_elected = False
+        self._inherited_round = 0
+        """The head's round at the start of the newest term."""
         self._paused_at = math.inf
         """The time from which an unfinished recovery is reported as a pause."""
         self._confirmation_lock = asyncio.Lock()
@@ -138,7 +140,7 @@ class Coordinator(Service):
                     self._is_elected = True
                     self._paused_at = time.monotonic() + PAUSE_SECONDS
                     await race(self._renew_lease(epoch), self._run_term(epoch))
-            except (DeposedError, UnavailableError) as error:
+            except (DeposedError, *TRANSIENT_ERRORS) as error:
                 if self._problem != str(error):
                     _logger.warning("not leading: %s", error)
                 self._problem = str(error)
@@ -155,10 +157,12 @@ class Coordinator(Service):
             self._eligibility.check_eligibility(is_elected=True)
             try:
                 if not await self._log.renew_leadership(epoch):
+                    if not (self._leader and self._leader.term.run.head.round > self._inherited_round):
+                        self._eligibility.double_lease()
                     raise DeposedError(f"the lease of epoch {epoch} expired")
                 renewed_at = time.monotonic()
             except UnavailableError:
-                if time.monotonic() > renewed_at + MAX_UNRENEWED_SECONDS:
+                if time.monotonic() > renewed_at + self._log.lease_backoff.factor * MAX_UNRENEWED_SECONDS:
                     raise
             await asyncio.sleep(RENEWAL_SECONDS)
 
@@ -196,6 +200,7 @@ class Coordinator(Service):
         for aggregator in self.config.get_servers("aggregator"):
             start_task(self.transport.exchange_servers(aggregator.name))
         run, membership, view = await self._recover_run(epoch)
+        self._inherited_round = run.head.round
         self._failure = None
         self._eligibility.config_error = None
         term = Term(service=self, log=self._log, replicas=self._replicas, source=self._source, epoch=epoch, run=run)
