@@ -12,7 +12,7 @@ from benchmarks.simulation.auditors import AuditOptions, AuditorPool, StoredRoun
 from benchmarks.simulation.cluster import Attack, Simulation
 from benchmarks.simulation.network import Optimizer
 from benchmarks.simulation.problem import Scenario, get_learning_rate
-from pullpush.algorithm.audit.corrections import apply_aggregate_sketch, compute_expected_correction, fold_sketches
+from pullpush.algorithm.audit.corrections import add_aggregate_error, apply_aggregate_sketch, fold_sketches
 from pullpush.algorithm.audit.inputs import AuditInputs
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.spares import ReplacementReason, list_replacements, replace_worker
@@ -188,13 +188,14 @@ class AuditedSimulation(Simulation):
 
     def _store_rounds(self) -> None:
         evidence = self.audit_state.newest_evidence
+        corrections = add_aggregate_error(evidence.corrections, evidence.aggregate_error)
         members = set(self.list_active_members())
         for index, worker in enumerate(evidence.workers.tolist()):
             if worker in members:
                 stored_round = self.attack.finish_round(self, worker)
             else:
                 stored_round = StoredRound(False, False, self.sketch_correction(worker))
-                errors = fold_sketches(stored_round.correction_sketches) - compute_expected_correction(evidence, index)
+                errors = fold_sketches(stored_round.correction_sketches) - corrections[index]
                 error = float(np.linalg.norm(errors * evidence.correction_scales[index, :, None]))
                 self.max_correction_error = max(self.max_correction_error, error)
             stored_round = replace(stored_round, cleared_sketch=self._cleared_sketches.get(worker))

@@ -18,7 +18,6 @@ from pullpush.algorithm.audit.state import (
     AggregateEstimate,
     Audit,
     AuditState,
-    Evidence,
     Histories,
 )
 from pullpush.algorithm.consensus import MAX_RESIDUAL_GROWTH, MIN_RATE_FRACTION
@@ -175,12 +174,9 @@ def _scale_errors(gains: Doubles, errors: Floats) -> Floats:
     return changes
 
 
-def compute_expected_correction(evidence: Evidence, index: int) -> Floats:
-    """Returns the sketch of the drift correction of contribution `index` after the round of `evidence`."""
-    correction: Floats = evidence.corrections[index].copy()
-    if error := evidence.aggregate_error:
-        correction += _scale_errors(error.gains[index], error.sketches)
-    return correction
+def add_aggregate_error(corrections: Floats, error: AggregateError | None) -> Floats:
+    """Returns the corrections of an Evidence or an Audit, with its `aggregate_error`."""
+    return corrections + _scale_errors(error.gains, error.sketches) if error else corrections
 
 
 def apply_aggregate_sketch(state: AuditState, tensor_sketches: Floats) -> AuditState:

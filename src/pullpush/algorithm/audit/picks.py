@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from pullpush.algorithm.audit.corrections import compute_expected_correction
+from pullpush.algorithm.audit.corrections import add_aggregate_error
 from pullpush.algorithm.audit.inputs import Mask, draw_uniform
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.state import Audit, AuditState, Evidence, Status, copy_table, has_recent_failure
@@ -23,6 +23,7 @@ def _create_audit(evidence: Evidence, index: int, policy: AuditPolicy, *, is_sus
     # A worker that misses the round after a picked round learns of the pick before it commits to its next state.
     is_after_absence = previous_round < evidence.round_number - 1
     has_previous = previous_round > 0 and (is_after_absence or (is_suspect and policy.replays_previous_round))
+    error = evidence.aggregate_error
     return Audit(
         worker=int(evidence.workers[index]),
         rounds=(previous_round,) * has_previous + (evidence.round_number,),
@@ -31,8 +32,9 @@ def _create_audit(evidence: Evidence, index: int, policy: AuditPolicy, *, is_sus
         biases=evidence.biases[index].copy(),
         resemblance=float(evidence.resemblances[index]),
         is_tensor_filtered=bool(evidence.is_tensor_filtered[index]),
-        correction=compute_expected_correction(evidence, index),
+        correction=evidence.corrections[index].copy(),
         correction_scales=evidence.correction_scales[index].copy(),
+        aggregate_error=error and replace(error, gains=error.gains[index].copy()),
         probe=evidence.probes.get(int(evidence.workers[index])) if is_suspect else None,
     )
 
@@ -105,6 +107,9 @@ def assign_audit(
     if (audit := _select_audit(state, is_readable, policy, secret)) is None:
         return state, None
     pins = {worker: pin for worker, pin in state.pins.items() if pin is not audit}
+    audit = replace(
+        audit, correction=add_aggregate_error(audit.correction, audit.aggregate_error), aggregate_error=None
+    )
     running_audits = state.running_audits | {state.audit_count: audit}
     standings = copy_table(state.standings)
     if evidence := state.revealable_evidence:

@@ -154,7 +154,7 @@ class Evidence(Struct, frozen=True, kw_only=True):
     aggregate_estimate: AggregateEstimate | None = None
     """The estimate that `corrections` contain in place of the rounded aggregate, until `apply_aggregate_sketch`."""
     aggregate_error: AggregateError | None = None
-    """Added only to an audited row of `corrections`, so that the state's delta need not send that array again."""
+    """Added to a row of `corrections` only for an audit, so that the state's delta need not send that array again."""
 
 
 class Audit(Struct, frozen=True, kw_only=True):
@@ -171,6 +171,8 @@ class Audit(Struct, frozen=True, kw_only=True):
     is_tensor_filtered: bool
     correction: Floats
     correction_scales: Floats
+    aggregate_error: AggregateError | None = None
+    """Has this row of `gains`. `assign_audit` adds it to `correction`."""
     probe: Probe | None = None
     """If present, the auditor must also train the last round from a cleared state."""
     has_mismatched: bool = False
