@@ -1,5 +1,7 @@
 """Arguments of `ArrayWorker` that would otherwise stall a run."""
 
+import time
+
 import numpy as np
 import pytest
 
@@ -34,3 +36,12 @@ def test_index_that_differs_from_the_launchers_is_refused(cluster, monkeypatch):
     monkeypatch.setenv(WORKER_INDEX_VARIABLE, "3")
     with pytest.raises(ConfigError, match=f"`index` is 0, but {WORKER_INDEX_VARIABLE} is 3"):
         pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0)
+
+
+def test_work_for_the_next_round_starts_after_the_upload(cluster):
+    cluster.start()
+    with pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
+        worker.begin_round()
+        call_times = []
+        worker.finish_round(10, 1.0, on_encoded=lambda: call_times.append(time.monotonic()))
+        assert len(call_times) == 1 and call_times[0] >= worker.milestones["delivered"]

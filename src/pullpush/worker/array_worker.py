@@ -262,8 +262,8 @@ class ArrayWorker:
         `learning_rate_sums` is the learning rate summed over the steps taken, for all parameters or by name.
         `schedule_digest` identifies the learning-rate schedule in up to 16 characters, and is compared among the
         workers whose digests have the same prefix before any colon. Raises ConfigError if a nonempty digest differs
-        from the majority's in two consecutive rounds. `on_encoded` is called during the upload, while this thread is
-        idle.
+        from the majority's in two consecutive rounds. `on_encoded` is called before the commit is applied, and only
+        once the upload has ended, so that it takes no CPU time from the upload.
         """
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
@@ -458,6 +458,14 @@ class ArrayWorker:
         uploader = self._uploader
         uploader.begin_contribution()
         uploads = []
+
+        def wait_for_commit(should_return: Callable[[], bool] = lambda: False) -> None:
+            def should_stop() -> bool:
+                has_failed = uploader.error is not None or uploader.refusal == "non-finite"
+                return has_failed or self._is_step_minimum_outdated(header) or should_return()
+
+            self._thread.run(self._connection.wait_for_head(header.round, should_stop=should_stop))
+
         try:
             for index in order_slices(self._slicing, self.index):
                 uploads.append(
@@ -466,17 +474,9 @@ class ArrayWorker:
             self.milestones["encoded"] = time.monotonic()
             self._thread.submit(self._committed.downloader.enable_prefetch(header.round))
             if on_encoded:
+                wait_for_commit(lambda: uploader.acknowledged_count == len(uploads))
                 on_encoded()
-            self._thread.run(
-                self._connection.wait_for_head(
-                    header.round,
-                    should_stop=lambda: (
-                        uploader.error is not None
-                        or uploader.refusal == "non-finite"
-                        or self._is_step_minimum_outdated(header)
-                    ),
-                )
-            )
+            wait_for_commit()
         finally:
             for upload in uploads:
                 upload.cancel()

@@ -40,6 +40,11 @@ class Uploader:
         self._acknowledgements: dict[int, _Acknowledgement] = {}
         """Each slice's first acknowledgement."""
 
+    @property
+    def acknowledged_count(self) -> int:
+        """The number of the current contribution's slices that an aggregator has acknowledged."""
+        return len(self._acknowledgements)
+
     def begin_contribution(self) -> None:
         """Forgets the previous contribution, whose uploads must be cancelled."""
         self.refusal = None
@@ -105,6 +110,7 @@ class Uploader:
                     window_seconds = msgspec.msgpack.decode(await response.read(), type=float)
                 self._set_refusal(None)
                 self._acknowledgements.setdefault(index, _Acknowledgement(time.monotonic(), window_seconds))
+                self._connection.changed.notify()
                 return
             except RefusedError as error:
                 self._set_refusal(error.reason)

@@ -54,7 +54,9 @@ class AuditedDriver(ClaimingDriver):
         self._link.wait_for_staging()
 
     def _prepare_next_round(self) -> None:
-        self._link.start_staging(self._local_round.export_final_arrays())
+        current = self._local_round.round
+        if current and not current.is_last:  # Otherwise the write would only delay the process's exit.
+            self._link.start_staging(self._local_round.export_final_arrays())
         super()._prepare_next_round()
 
     def _select_state(self, current: Round, sealed_nonce: str) -> CarriedState | None:

@@ -43,16 +43,29 @@ def check_ties(tensors: Mapping[str, Tensor]) -> None:
                 )
 
 
+def _select_values(tensor: Tensor) -> Tensor:
+    stride = max(1, (count := tensor.numel()) // _SAMPLE_SIZE)
+    if type(tensor) is nn.Parameter and tensor.is_contiguous():  # One operator in place of two.
+        return tensor.as_strided([-(-count // stride)], [stride])
+    return tensor.flatten()[::stride]
+
+
 def sample_values(tensor: Tensor) -> Tensor:
     """Returns a copy of about _SAMPLE_SIZE evenly spaced values, in float64 on the CPU."""
-    stride = max(1, tensor.numel() // _SAMPLE_SIZE)
-    return tensor.detach().flatten()[::stride].to("cpu", torch.float64, copy=True)
+    return _select_values(tensor.detach()).to("cpu", torch.float64, copy=True)
 
 
+@torch.no_grad()
 def sample_parameters(model: nn.Module) -> dict[str, Tensor]:
     """Returns a sample of each parameter's values, by name."""
-    tensors = get_tensors(model)
-    return {name: sample_values(tensor) for name, tensor in tensors.items() if is_parameter(tensor)}
+    parameters = {name: tensor for name, tensor in get_tensors(model).items() if is_parameter(tensor)}
+    if len({(tensor.device, tensor.dtype) for tensor in parameters.values()}) != 1:
+        return {name: sample_values(tensor) for name, tensor in parameters.items()}
+    samples = list(map(_select_values, parameters.values()))
+    joined = torch.cat(samples).to("cpu", torch.float64)  # One transfer, and one wait for the device.
+    # The pickle of a view would hold all of `joined`.
+    copies = torch.ops.aten.split_with_sizes_copy.default(joined, [sample.numel() for sample in samples])
+    return dict(zip(parameters, copies, strict=True))
 
 
 def check_initial_values(model: nn.Module, samples: Mapping[str, Tensor]) -> None:

@@ -207,7 +207,7 @@ class Preconditioner:
 
         `values` has that model's value for each of the module's tensors that holds another. Neither is changed.
         """
-        self._spectra, self._measured_round = {}, None
+        self._spectra, self._measured_round, self.bases = {}, None, {}
         # Some layers change tensors in evaluation mode too: a quantization observer, or an Embedding with `max_norm`.
         copies = {name: buffer.clone() for name, buffer in self._model.named_buffers()}
         for name, tensor in (*self._model.named_parameters(), *self._model.named_buffers()):
@@ -236,8 +236,11 @@ class Preconditioner:
 
     def update_bases(self) -> None:
         """Call before each round, since the script may have moved, cast or replaced the weights."""
-        pairs = ((self._layers[index].weight, spectrum) for index, spectrum in sorted(self._spectra.items()))
-        self.bases = {weight: spectrum.create_basis(weight) for weight, spectrum in pairs}
+        previous, self.bases = self.bases, {}
+        for index, spectrum in sorted(self._spectra.items()):
+            basis = previous.get(weight := self._layers[index].weight)
+            is_current = basis and (basis.changes.device, basis.changes.dtype) == (weight.device, weight.dtype)
+            self.bases[weight] = basis if basis and is_current else spectrum.create_basis(weight)
 
     def export_state(self) -> dict[str, Array]:
         """See `StateHolder`. The state is empty before the first measurement of a committed model."""
@@ -251,7 +254,7 @@ class Preconditioner:
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """See `StateHolder`."""
-        self._measured_round = int(state["round"]) if state else None
+        self._measured_round, self.bases = int(state["round"]) if state else None, {}
         self._spectra = {
             index: _import_spectrum(state[f"{index}.directions"], state[f"{index}.factors"], _get_fan_in(layer))
             for index, layer in enumerate(self._layers)

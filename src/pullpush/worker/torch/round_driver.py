@@ -52,7 +52,7 @@ class RoundDriver:
         return self._local_round.finish(partial(self._hooks.on_end, self._array_worker) if self._hooks.on_end else None)
 
     def _prepare_next_round(self) -> None:
-        """Prepares the next round. It runs during the upload."""
+        """Prepares the next round. It runs between the upload and the commit."""
         self._local_round.prepare_outcome()
 
     def _contribute(self, work: LocalWork, claim: ReplayClaim | None = None) -> None:
