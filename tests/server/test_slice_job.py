@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import threading
 import tracemalloc
@@ -16,11 +17,13 @@ from pullpush.errors import UnavailableError
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.messages import ReducePlan
 from pullpush.protocol.records import resolve_algorithm
-from pullpush.server.aggregator import slice_job
+from pullpush.server.aggregator import download_gate, slice_job
 from pullpush.server.aggregator.reduction import ChannelReduction, ParameterReduction
 from pullpush.server.aggregator.service import Aggregator
 from pullpush.server.aggregator.slice_job import SliceJob
+from pullpush.server.aggregator.state import JobKey
 from pullpush.transport.certificate_authority import create_credentials
+from pullpush.transport.sockets import wait_until_sent
 from tests.server.builders import create_config, create_slicing
 
 SLICING = create_slicing((TensorSpec("weight", "float32", (400_000,)),), 1)  # Four segments, the last a short one.
@@ -59,6 +62,7 @@ async def start_exchange(directory):
         reduction.gate = gate
         jobs.append(SliceJob(service.name, service.transport, reduction))
     services[0]._state.jobs[1, "a", 0] = jobs[0]
+    jobs[0].download_gate = services[0]._reads.gate
     try:
         yield *jobs, gate
     finally:
@@ -128,3 +132,45 @@ def test_site_sum_of_buffers_is_not_copied_while_another_site_is_awaited(monkeyp
         tracemalloc.stop()
     assert (np.concatenate(pieces).view(np.int32) == 1).all()
     assert peak_bytes < 2 * len(payloads[0])
+
+
+def test_downloads_are_held_until_the_copy_for_another_site_has_left(tmp_path, monkeypatch):
+    monkeypatch.setattr(download_gate, "MAX_HOLD_SECONDS", 600)
+
+    async def run():
+        async with start_exchange(tmp_path) as (owner, other, gate):
+            await other.open_aggregate()
+            downloads = owner.download_gate
+            await downloads.wait_for_servers(JobKey(1, "other", 0), owner)
+            waiting = asyncio.create_task(downloads.wait_for_servers(JobKey(1, "a", 0), owner))
+            assert not (await asyncio.wait([waiting], timeout=0.1))[0]
+            gate.set()
+            await asyncio.wait_for(waiting, 60)
+            assert owner.is_complete
+
+    asyncio.run(run())
+
+
+def test_a_stalled_exchange_holds_downloads_for_a_limited_time(tmp_path):
+    async def run():
+        async with start_exchange(tmp_path) as (owner, other, _):
+            await other.open_aggregate()
+            await asyncio.wait_for(owner.download_gate.wait_for_servers(JobKey(1, "a", 0), owner), 50)
+            assert not owner.is_complete
+
+    asyncio.run(run())
+
+
+def test_wait_until_sent_waits_for_the_kernel_buffer():
+    async def run():
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            _, writer = await asyncio.open_connection(*listener.getsockname())
+            with listener.accept()[0] as peer:
+                writer.write(bytes(size := 2**24))
+                waiting = asyncio.create_task(wait_until_sent(writer.transport, math.inf))
+                assert not (await asyncio.wait([waiting], timeout=0.1))[0]
+                await asyncio.to_thread(peer.recv, size, socket.MSG_WAITALL)
+                await asyncio.wait_for(waiting, 60)
+                writer.close()
+
+    asyncio.run(run())

@@ -1,14 +1,20 @@
 """TCP sockets that detect a dead peer, and that a forked child does not keep open."""
 
+import asyncio
 import contextlib
+import fcntl
 import os
 import socket
+import time
 import weakref
 from typing import Any
 
 from pullpush.config import ServerSpec
 
 TCP_TIMEOUT_SECONDS = 6
+_SIOCOUTQNSD = 0x894B
+"""Linux's request for the bytes of a socket's buffer that it has not sent yet."""
+_SENT_POLL_SECONDS = 0.002
 
 _open_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
@@ -31,6 +37,14 @@ def enable_dead_peer_detection(connection: socket.socket) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 3)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, TCP_TIMEOUT_SECONDS * 1000)
+
+
+async def wait_until_sent(transport: asyncio.BaseTransport, expires_at: float) -> None:
+    """Returns once the kernel has sent all that was written, the connection closes, or `expires_at` has passed."""
+    while not transport.is_closing() and time.monotonic() < expires_at:
+        if not any(fcntl.ioctl(transport.get_extra_info("socket").fileno(), _SIOCOUTQNSD, bytes(4))):
+            return
+        await asyncio.sleep(_SENT_POLL_SECONDS)
 
 
 def create_listener(host: str, port: int) -> socket.socket:

@@ -11,6 +11,7 @@ from pullpush.concurrency import race, start_task
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.aggregator.blob_cache import BlobCache
+from pullpush.server.aggregator.download_gate import DownloadGate
 from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.transport.budget import Budget
@@ -44,6 +45,7 @@ class AggregatorReads:
         self._service = service
         self._state = state
         self.cache = BlobCache(service.transport, service.spec.site)
+        self.gate = DownloadGate()
         self._read_slots = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_REPLICA_READS_PER_WORKER))
         self._abandoned_reads: dict[tuple[int, str], tuple[_Read, Callable[[_Read], None]]] = {}
         """By worker and path: each read that no request awaits, and the callback that releases its slot."""
@@ -52,27 +54,24 @@ class AggregatorReads:
         service.add_route(routes.CACHED_AGGREGATE, self._handle_committed_blob)
         service.add_route(routes.CACHED_SNAPSHOT, self._handle_committed_blob)
 
-    async def _handle_candidate(self, call: Call) -> Stream | web.StreamResponse:
+    async def _handle_candidate(self, call: Call) -> web.StreamResponse:
         """Serves the aggregate of an attempt that may never commit."""
         if call.peer.role == "worker":
             self._service.get_worker_index(call, self._state.revoked)
-        job = await self._state.wait_for_job(JobKey(*call.parse_blob()))
-        if call.peer.role == "replica":
-            job.server_count += 1
-        is_delayed = call.peer.role == "worker" and not job.is_complete
-        aggregate = await job.open_aggregate()
-        if is_delayed:
-            await job.wait_for_servers()
-        return await _send_from_job(call, job, aggregate) if call.peer.role == "worker" else aggregate
+        job = await self._state.wait_for_job(key := JobKey(*call.parse_blob()))
+        if call.peer.role != "worker":
+            return await self.gate.send_copy(call, key, job)
+        await self.gate.wait_for_servers(key, job)
+        return await _send_from_job(call, job, await job.open_aggregate())
 
     async def _handle_pieces(self, call: Call) -> web.StreamResponse:
         """Serves a part of a candidate to a member of a relay group, with the hashes of all parts."""
         self._service.get_worker_index(call, self._state.revoked)
-        job = await self._state.wait_for_job(JobKey(*call.parse_blob()))
+        job = await self._state.wait_for_job(key := JobKey(*call.parse_blob()))
         if call.request.content_length != job.segment_count:
             raise RefusedError("malformed", f"the body must have a byte for each of {job.segment_count} segments")
         pieces = await job.open_pieces(await call.read_body())
-        await job.wait_for_servers()  # Also waits if the job is complete, so that a group's members start together.
+        await self.gate.wait_for_servers(key, job)
         return await _send_from_job(call, job, pieces)
 
     async def _handle_committed_blob(self, call: Call) -> Stream | web.StreamResponse:

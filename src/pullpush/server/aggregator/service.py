@@ -214,8 +214,9 @@ class Aggregator(Service):
 
     async def _handle_reduce(self, link: LeaderLink, plan: ReducePlan, exchange_lock: asyncio.Lock) -> None:
         try:
-            job = self._start_job(plan, exchange_lock)
-            await job.wait_for_aggregate()
+            with self._reads.gate.hold_downloads(plan.attempt):
+                job = self._start_job(plan, exchange_lock)
+                await job.wait_for_aggregate()
             link.add_result(ReduceResult(plan.attempt, job.arrival_seconds))
             if self._algorithm.rule == "audited":
                 await self._report_sketch(JobKey(plan.round, plan.attempt, plan.slice_index), job)
@@ -262,11 +263,10 @@ class Aggregator(Service):
 
     async def _handle_exchange(self, call: Call) -> web.StreamResponse:
         """Receives another aggregator's site sum, if it has one, while streaming the aggregate in the reply."""
-        job = await self._state.wait_for_job(JobKey(*call.parse_blob()))
-        job.server_count += 1
+        job = await self._state.wait_for_job(key := JobKey(*call.parse_blob()))
         segments = read_pieces(call.request.content, job.allocate_site_sum(call.request.content_length or 0))
         receiving = start_task(job.add_site_sum(call.peer.name, segments))
         try:
-            return await call.send_payload(await job.open_aggregate())
+            return await self._reads.gate.send_copy(call, key, job)
         finally:
             receiving.cancel()

@@ -19,9 +19,6 @@ from pullpush.server.aggregator.reduction import Reduction
 from pullpush.transport.client import Transport
 from pullpush.transport.streams import Stream, read_pieces
 
-SERVER_COPY_BYTES_PER_SECOND = 125e6
-"""A worker's download of a new aggregate is delayed by the time that the servers' copies would take at this rate."""
-
 MAX_BYTES_AHEAD = 2**24
 """How far a site sum may be ahead of its consumer. The buffers' site sum has a row for each worker."""
 
@@ -41,15 +38,12 @@ class SliceJob:
         self._transport = transport
         self._reduction = reduction
         self._plan = reduction.plan
-        self.server_count = 0
-        """The number of aggregators and replicas that fetch the aggregate from this job."""
         self.arrival_seconds: dict[str, float] = {}
         """On the owner of a slice of the parameters: how long each source's site sum took to arrive."""
-        self._started_at = time.monotonic()
+        self.started_at = time.monotonic()
         self._segments: list[Bytes] = []
         self._digests: list[bytes] = []
         """The hashes of the segments that a relay group has requested so far."""
-        self._first_segment_at = 0.0
         self._site_segments = defaultdict[tuple[str, int], asyncio.Future[Bytes]](asyncio.Future)
         self.cancelled = asyncio.Event()
         self._changed = Signal()
@@ -65,11 +59,6 @@ class SliceJob:
     def segment_count(self) -> int:
         """The number of segments in the whole aggregate."""
         return len(self._reduction.segment_sizes)
-
-    async def wait_for_servers(self) -> None:
-        """Delays a worker's download, so that the servers' processing of their copies overlaps it."""
-        seconds = self.server_count * sum(self._reduction.segment_sizes) / SERVER_COPY_BYTES_PER_SECOND
-        await asyncio.sleep(self._first_segment_at + seconds - time.monotonic())
 
     def cancel(self) -> None:
         """Stops the work. Readers of an incomplete aggregate get UnavailableError."""
@@ -135,7 +124,7 @@ class SliceJob:
             while source == self._name and len(self._segments) < index - _count_segments_ahead(len(segment)):
                 await self._changed.wait()
             if self._reduction.measures_links:
-                self.arrival_seconds[source] = time.monotonic() - self._started_at
+                self.arrival_seconds[source] = time.monotonic() - self.started_at
 
     def allocate_site_sum(self, size: int) -> Iterable[Bytes]:
         """Returns empty segments for a site sum of `size` bytes."""
@@ -151,7 +140,6 @@ class SliceJob:
 
     async def _append_segments(self, segments: AsyncIterable[Bytes]) -> None:
         async for segment in segments:
-            self._first_segment_at = self._first_segment_at or time.monotonic()
             self._segments.append(segment)
             self._changed.notify()
 
