@@ -207,14 +207,17 @@ class ReplicaSource(Source):
         replies: dict[str, Reply] = {}
         has_returned = False
 
+        async def send_request(name: str) -> Reply:
+            async with asyncio.timeout(READ_IDLE_SECONDS):
+                return await self._transport.call(name, route, message)
+
         async def call_replica(name: str) -> None:
             try:
                 async with asyncio.timeout(STATUS_TIMEOUT_SECONDS), self._call_semaphores[name]:
                     if has_returned:
                         return
                     # Cancelling the call would close its connection, so that a slow handshake would never complete.
-                    call = self._transport.call(name, route, message, idle_seconds=READ_IDLE_SECONDS)
-                    replies[name] = await asyncio.shield(start_task(call))
+                    replies[name] = await asyncio.shield(start_task(send_request(name)))
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self.record_failure(name)
             if isinstance(status := replies.get(name), ReplicaStatus):
