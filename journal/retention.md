@@ -41,9 +41,8 @@ An emptied replica reports those rounds as missing until it has stored the decis
 | **After a failed read, ask for the retention, and read from the archive** | Chosen. It also covers a deletion during a long `verify`. The hashes in the records make the archive's bytes as trustworthy as a replica's. |
 
 A worker retried a download forever, so one that was paused while it joined would never have come back. It now joins again if a download fails and that round is old enough to be deleted.
-Passing a refusal through the aggregators' caches would need three processes to agree on a code, and joining again is right whatever the cause.
+At first any failure counted, which threw away a long download after a reset connection. [Now only the aggregator's refusal does, and the deletion waits for a slow reader](bugs/hang-1072-worker-repeats-snapshots.md).
 
 ## Limits
 
-- A joiner or an empty replica must download a snapshot within the kept rounds. On a link that slow, raise `--keep-rounds`.
 - A round that the archive loses after its deletion is gone. [The follower and `wait` report it](bugs/loss-1014-lost-round-is-not-reported.md).

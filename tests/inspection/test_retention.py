@@ -16,6 +16,7 @@ from pullpush.config import RunSettings
 from pullpush.errors import RefusedError
 from pullpush.files import write_checked
 from pullpush.protocol import routes
+from pullpush.protocol.messages import WorkerReport
 from pullpush.protocol.records import AttemptId
 from pullpush.protocol.retention import Retention
 from pullpush.storage import retention as retention_files
@@ -141,6 +142,23 @@ def test_worker_whose_snapshot_is_deleted_while_it_joins_takes_a_newer_one(tmp_p
         cluster.start()
         with ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
             assert worker.verified_commit == client.get_head().commit
+            wait_until(lambda: client.get_status().superseded_workers == [0])
+
+
+def test_rounds_stay_for_the_time_of_a_snapshot_while_a_worker_that_lost_one_catches_up(tmp_path):
+    """HANG-1072. A snapshot has the bytes of eight aggregates."""
+    with start_run(tmp_path / "run") as (cluster, client):
+        train_rounds(cluster, 16)
+        with ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
+            worker._send_report(WorkerReport("superseded", 16))
+            wait_until(lambda: client.get_status().superseded_workers)
+            client.archive(tmp_path / "archive", keep_rounds=1)
+            wait_for_payloads(cluster, [0, *range(4, 17)])
+            worker.begin_round()
+            worker.finish_round(1, 0.1)
+            wait_until(lambda: not client.get_status().superseded_workers)
+            client.archive(tmp_path / "archive", keep_rounds=1)
+            wait_for_payloads(cluster, [0, *range(12, 18)])
 
 
 def test_last_rounds_of_an_absent_worker_stay_for_an_audit(tmp_path):

@@ -2,16 +2,20 @@
 
 from __future__ import annotations
 
+import contextlib
+import math
 from collections import deque
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
+from pullpush.client.operations import call_leader
 from pullpush.client.reader import RunReader
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.files import check_pinned_paths
 from pullpush.protocol import routes
 from pullpush.protocol.records import Record
+from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.retention import NO_RETENTION, Retention
 from pullpush.protocol.round_copies import list_ranges
 from pullpush.storage.archive_writer import is_round_intact
@@ -51,6 +55,10 @@ class RoundDeleter:
         first_kept_round = slicing.get_snapshot_round(max(head_round + 1 - self._kept_round_count, 0))
         first_kept_round = min(slicing.get_deletion_limit(head_round), first_kept_round)
         view = self._reader.run_coroutine(self._reader.replicas.read_view())
+        if self._is_catch_up_running(view, first_kept_round):
+            # A reader that keeps up with the aggregates falls behind by at most this many rounds during a snapshot.
+            lag = math.ceil(slicing.get_snapshot_size() / sum(map(slicing.get_aggregate_size, slicing.indices)))
+            first_kept_round = min(slicing.get_deletion_limit(head_round - lag), first_kept_round)
         known = merge_retentions(status.retention for status in view.valid.values())
         if known.verified.round >= len(records) or records[known.verified.round].commit.id != known.verified:
             known = NO_RETENTION
@@ -75,6 +83,20 @@ class RoundDeleter:
         check_pinned_paths()
         self._reader.run_coroutine(self._send_retention(retention))
         self._sent = retention
+
+    def _is_catch_up_running(self, view: ReplicaView, first_kept_round: int) -> bool:
+        """Returns whether a replica or a worker needs longer for a snapshot than the rounds are kept.
+
+        A run that is paused while a current replica has a problem may need the disk space, so it gives False.
+        """
+        current = [replica for replica in view.valid.values() if replica.head_round >= first_kept_round]
+        with contextlib.suppress(*TRANSIENT_ERRORS):
+            status = self._reader.run_coroutine(call_leader(self._reader.get_transport(), routes.RUN_STATUS, None))
+            if status.state in ("collecting", "committing") or (
+                status.state == "paused" and not any(replica.problem for replica in current)
+            ):
+                return bool(status.superseded_workers) or len(current) < len(view.valid)
+        return False
 
     async def _send_retention(self, retention: Retention) -> None:
         """Sends `retention` to at least a majority of the replicas, from which the other replicas copy it."""

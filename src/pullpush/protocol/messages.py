@@ -84,7 +84,7 @@ class Announcement(Struct, frozen=True, kw_only=True):
 
 
 class JoinReply(Struct, frozen=True):
-    """Leader to a worker that needs the whole state: the commits from the newest snapshot to the head."""
+    """Leader to a worker: the commits up to the head, from the newest snapshot or from the worker's own commit."""
 
     manifest: Manifest
     first_commit: Commit
@@ -141,7 +141,7 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
 class WorkerReport(Struct, frozen=True):
     """Worker to leader, for timings and divergence. It is not verified, so it never affects a model."""
 
-    kind: Literal["verified", "diverged", "unreachable", "forked", "classes"]
+    kind: Literal["verified", "diverged", "unreachable", "forked", "superseded", "classes"]
     round: int
     waited_seconds: Seconds | None = None
     """From the worker's last step in `round` until now."""
@@ -434,5 +434,7 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     """The last round of a failed run, if the leader could not confirm `head`."""
     audits: AuditStatus | None = None
     """Present in an audited run."""
+    superseded_workers: list[int] = []
+    """The workers that catch up again, since the replicas deleted the rounds that they were downloading."""
     slow_servers: dict[str, str] = {}
     """By server name: the measurement for which the leader has stopped using a server that still answers."""

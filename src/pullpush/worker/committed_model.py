@@ -11,7 +11,7 @@ from pullpush.concurrency import LoopThread
 from pullpush.errors import IntegrityError, SupersededError
 from pullpush.protocol import routes
 from pullpush.protocol.layout import Array
-from pullpush.protocol.messages import JoinReply
+from pullpush.protocol.messages import JoinReply, WorkerReport
 from pullpush.protocol.records import Commit
 from pullpush.protocol.routes import Route
 from pullpush.storage.model_state import ModelState, Slicing
@@ -77,6 +77,7 @@ class CommittedModel:
         while True:
             with contextlib.suppress(SupersededError):
                 return self._download_snapshot(reply)
+            self._thread.run(self._connection.send_report(WorkerReport("superseded", reply.commits[-1].round)))
             reply = self._thread.run(self._connection.join_run(reply.commits[-1].id))
 
     def _download_snapshot(self, reply: JoinReply) -> None:

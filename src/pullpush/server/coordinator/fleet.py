@@ -38,6 +38,8 @@ class Fleet:
         self._miss_counts: Counter[int] = Counter()
         self.missing: set[int] = set()
         """The workers that were connected, and missed the last MAX_MISS_COUNT rounds."""
+        self.superseded: set[int] = set()
+        """The workers that have not been sealed since the replicas deleted a round that they were downloading."""
         self._present: set[int] = set()
         """The workers that were sealed in the last committed round, or have verified it."""
         self._divergence_counts: Counter[int] = Counter()
@@ -83,11 +85,14 @@ class Fleet:
         self._miss_counts = Counter({worker: self._miss_counts[worker] + 1 for worker in self.connected - sealed})
         self.missing = {worker for worker, count in self._miss_counts.items() if count >= MAX_MISS_COUNT}
         self._present = set(sealed)
+        self.superseded.intersection_update(self._miss_counts)
         self._divergence_counts.clear()
         self._verifications[round_number] = _Verification(sealed, round_seconds, sealed_at)
 
     def add_report(self, worker: int, report: WorkerReport, open_round: int) -> None:
-        """Records a worker's report of a divergence or of a verified commit."""
+        """Records a worker's report of a divergence, of a deleted snapshot or of a verified commit."""
+        if report.kind == "superseded":
+            return self.superseded.add(worker)
         if report.kind == "diverged":
             if report.round == open_round:
                 self._divergence_counts[worker] += 1

@@ -24,6 +24,7 @@ from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
 from pullpush.server.coordinator.audits.requests import serve_audits
 from pullpush.server.coordinator.eligibility import Eligibility
 from pullpush.server.coordinator.failure import recover_failure
+from pullpush.server.coordinator.join_commits import JoinCommits
 from pullpush.server.coordinator.leader import Leader
 from pullpush.server.coordinator.membership_requests import MembershipRequests
 from pullpush.server.coordinator.recovery import RunState, recover_run
@@ -63,6 +64,7 @@ class Coordinator(Service):
         self._manifest: Manifest | None = None
         self._log = open_commit_log(self)
         self._source = ReplicaSource(self.transport, self.spec.site)
+        self._join_commits = JoinCommits(self._source)
         self._replicas = ReplicaGroup(self.transport)
         self._replica_view = ReplicaView(config, {})
         self._is_elected = False
@@ -260,12 +262,10 @@ class Coordinator(Service):
         await self._confirm_leadership()
         worker = self._authorize_worker(call)
         leader = self._get_leader()
-        if known:
-            await self._check_ancestor(leader.term.run, known)
         return JoinReply(
             leader.term.run.slicing.manifest,
             leader.term.run.first_commit,
-            leader.term.run.recent_commits,
+            await self._join_commits.list_commits(leader.term.run, known),
             leader.term.membership,
             leader.collector.audits.list_environments(worker) if leader.collector.audits else (),
         )
@@ -279,19 +279,6 @@ class Coordinator(Service):
                 return True
             await asyncio.sleep(1)
         return False
-
-    async def _check_ancestor(self, run: RunState, known: AttemptId) -> None:
-        """Refuses a worker whose model is from a round that the head does not descend from."""
-        if known in (commit.id for commit in run.recent_commits):
-            return
-        if 0 <= known.round < run.recent_commits[0].round:
-            self._source.head = run.head
-            if (await self._source.read_record(known.round)).commit.id == known:
-                return
-        raise RefusedError(
-            "forked",
-            f"the run is at round {run.head.round} of a history without this worker's round {known.round}",
-        )
 
     async def _handle_announcement(self, call: Call, _: None) -> Announcement:
         """Returns the announcement. A host's launcher sends no worker index, since a spare has none."""
