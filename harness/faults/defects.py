@@ -181,9 +181,9 @@ def delay_loading(name):
     """replica-0 answers for 3 s before it has read its disk."""
     load = Chain.load
 
-    async def load_late(self):
+    async def load_late(*arguments):
         await asyncio.sleep(3)
-        await load(self)
+        await load(*arguments)
 
     if name == "replica-0":
         Chain.load = load_late
