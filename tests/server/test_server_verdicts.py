@@ -42,7 +42,7 @@ ONE_PER_SITE = create_servers(["a1", "b1", "c1", "d1"])
 AGGREGATORS = [server for server in TWO_PER_SITE if server.role == "aggregator"]
 
 
-def create_transport(servers, rates, get_factor=lambda target: 1, busy_hosts=()):
+def create_transport(servers, rates, get_factor=lambda target: 1, busy_hosts=(), has_uploads=True):
     """`rates` has those of the hosts and of the sites' links that differ from the defaults.
 
     Workers use 98% of the link of each of `busy_hosts`.
@@ -55,7 +55,7 @@ def create_transport(servers, rates, get_factor=lambda target: 1, busy_hosts=())
         limits += [rates.get(end.site, SITE_RATE) for end in ends if ends[0].site != ends[1].site]
         worker_rates = [0.98 * limit * (end.host in busy_hosts) for end, limit in zip(ends, limits, strict=False)]
         echo_rate = min(*limits, limits[0] - worker_rates[0], limits[1] - worker_rates[1]) * get_factor(order.target)
-        return ProbeResult(echo_rate + worker_rates[1], echo_rate, peak_upload_rate=limits[1])
+        return ProbeResult(echo_rate + worker_rates[1], echo_rate, peak_upload_rate=limits[1] * has_uploads)
 
     return SimpleNamespace(call=call)
 
@@ -120,6 +120,11 @@ def test_only_aggregator_that_is_slow_only_outward_is_found():
         return 0.01 if target == "aggregator-d1" else 1
 
     assert list_slow_names(ONE_PER_SITE, {}, get_factor=get_factor) == {"aggregator-d1"}
+
+
+@pytest.mark.xfail(strict=True, reason="OTHER-1240: without uploads, a slow link between sites looks like a slow host")
+def test_only_aggregator_behind_a_slow_site_link_is_kept_while_its_workers_catch_up():
+    assert "aggregator-d1" not in list_slow_names(ONE_PER_SITE, {"d": 1e6}, has_uploads=False)
 
 
 def test_slow_link_that_does_not_delay_a_round_is_ignored():
