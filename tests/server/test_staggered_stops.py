@@ -92,13 +92,13 @@ def measure_round(clock, window, round_number, starts, ends):
     asyncio.run(upload_all())
 
 
-def simulate_site(clock, link_seconds, worker_count=24):
-    """Returns each round's stop and delivery times. `link_seconds` has each round's time for all uploads."""
+def simulate_site(clock, link_seconds, worker_count=24, uplink_seconds=0.0):
+    """Returns each round's stops and deliveries. All uploads need `link_seconds` by round, and one `uplink_seconds`."""
     timers, window, rounds = [RoundTimer(is_staggered=True) for _ in range(worker_count)], UploadWindow(), []
     for number, seconds in enumerate(link_seconds):
         positions = [compute_upload_position(index, number) for index in range(worker_count)]
         stops = np.array([find_stop_time(clock, *arguments) for arguments in zip(timers, positions, strict=True)])
-        deliveries = share_link(stops, seconds)
+        deliveries = np.maximum(share_link(stops, seconds), stops + uplink_seconds)
         measure_round(clock, window, number, stops, deliveries)
         for timer, duration, delivered_at in zip(timers, deliveries - stops, deliveries, strict=True):
             is_late = delivered_at > DEADLINE + compute_grace_seconds(DEADLINE)
@@ -117,16 +117,16 @@ def test_positions_spread_over_a_host_and_rotate():
     ("position", "window_seconds", "is_staggered", "expected_lead_seconds"),
     [
         (1.0, 0.0, True, 0.4),
-        (0.0, 2.0, True, 0.4),
-        (0.5, 2.0, True, 0.4 + 0.8),
-        (0.0, 6.0, True, 6 - 2.4),
+        (0.0, 2.0, True, 0.5),
+        (0.5, 2.0, True, 0.5 + 0.75),
+        (0.0, 6.0, True, 0.7),
         (1.0, 6.0, True, 6),
         (0.0, 6.0, False, 6),
         (1.0, 6.0, False, 6),
         (1.0, 99.0, True, 10),
     ],
 )
-def test_stops_are_spread_within_a_limit_and_the_remaining_queue_is_reserved(
+def test_stops_are_spread_over_the_window_and_the_remaining_queue_is_reserved(
     clock, position, window_seconds, is_staggered, expected_lead_seconds
 ):
     timer = create_timer(clock, [0.4], window_seconds, is_staggered=is_staggered)
@@ -174,6 +174,18 @@ def test_projection_includes_the_first_measured_setup(clock):
 def test_mean_wait_is_shorter_than_the_time_that_the_link_needs(clock, link_seconds):
     for stops, deliveries in simulate_site(clock, [link_seconds] * 12)[-4:]:
         assert deliveries.max() - stops.mean() < 0.75 * link_seconds
+
+
+@pytest.mark.parametrize("window_seconds", [6.0, 9.0])
+def test_projected_deadline_limits_the_steps_that_the_first_position_loses(clock, window_seconds):
+    timer = create_timer(clock, [0.4], window_seconds)
+    lead_seconds = DEADLINE - find_stop_time(clock, timer, position=1.0)
+    assert timer.project_round_seconds(15.0) - lead_seconds == pytest.approx(0.88 * 15, abs=1e-3)
+
+
+def test_spread_does_not_grow_if_only_the_uplinks_are_slow(clock):
+    for stops, _ in simulate_site(clock, [0.01] * 30, uplink_seconds=1.0):
+        assert np.ptp(stops) <= 0.5
 
 
 def test_stops_return_to_the_deadline_after_a_congestion(clock):

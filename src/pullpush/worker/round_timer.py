@@ -12,11 +12,11 @@ from typing import NamedTuple
 from pullpush.protocol.lateness import MAX_MISS_COUNT, compute_grace_seconds
 
 MAX_STAGGER_FRACTION = 0.12
-"""The largest fraction of a round over which the workers' stops are spread. The mean worker loses half of this fraction
-of its steps.
-"""
-WINDOW_FACTOR = 0.9
+"""The largest fraction of its steps that the stagger costs a worker of the sites that set the deadline."""
+WINDOW_FACTOR = 0.95
 """Staggered uploads arrive a little faster than the measured rate, so that a window that is too long shrinks."""
+MIN_SPREAD_FRACTION = 1 / 3
+"""Simultaneous uploads each take the whole window. Spreading them over this part of it shows whether they queue."""
 MISS_RESERVE_FRACTION = 0.1
 """A missed round at most doubles the reserve and adds this fraction of the round, since its cause may be a pause."""
 _SAMPLE_COUNT = 3
@@ -44,7 +44,7 @@ class RoundTimer:
     """Keeps the recent durations of the parts of a round that are not local steps. Times are monotonic."""
 
     def __init__(self, *, is_staggered: bool) -> None:
-        self._max_stagger_fraction = MAX_STAGGER_FRACTION if is_staggered else 0.0
+        self._is_staggered = is_staggered
         self.started_at = 0.0
         """When the local steps of the open round began."""
         self._setup_seconds = deque[float](maxlen=_SAMPLE_COUNT)
@@ -104,9 +104,7 @@ class RoundTimer:
             return False
         if (round_seconds := due_at - self.started_at) <= 0:
             return True
-        if round_seconds != self._round_seconds:
-            self._round_seconds = round_seconds
-            self._plan_stop()
+        self._round_seconds = round_seconds
         lead_seconds = self._reserve_seconds + self._upload_position * self._spread_seconds
         if self._is_reserve_limited:
             lead_seconds = min(lead_seconds, round_seconds / 2)
@@ -115,15 +113,19 @@ class RoundTimer:
 
     def project_round_seconds(self, compute_seconds: float) -> float:
         """Returns the time from an announcement to the delivery, if the local steps take `compute_seconds`."""
-        seconds = statistics.median_low(self._setup_seconds or [0.0]) + compute_seconds + self._reserve_seconds
+        # The deadline must be late enough for the first position to lose at most MAX_STAGGER_FRACTION of its steps.
+        upload_seconds = self._reserve_seconds + max(self._spread_seconds - MAX_STAGGER_FRACTION * compute_seconds, 0)
+        seconds = statistics.median_low(self._setup_seconds or [0.0]) + compute_seconds + upload_seconds
         return min(seconds, _MAX_PROJECTED_SECONDS)
 
     def _plan_stop(self) -> None:
         samples = self._upload_seconds or deque([0.0])
-        # A worker's bytes arrive over the duration of its upload, which spreads them already. Only half of that is
-        # subtracted, since even the shortest sample may include a queue.
-        spread_seconds = max(WINDOW_FACTOR * self._window_seconds - min(samples) / 2, 0.0)
-        max_seconds = self._max_stagger_fraction * self._round_seconds if self._max_stagger_fraction else 0.0
-        self._spread_seconds = min(spread_seconds, max_seconds)
-        # The last position waits for the part of the window over which the stops are not spread.
-        self._reserve_seconds = max(statistics.median_low(samples), self._window_seconds - self._spread_seconds)
+        window_seconds, shortest_seconds = self._window_seconds, min(samples)
+        if self._is_staggered:
+            # A measured window is the spread plus one upload, so slow uplinks would otherwise make it grow.
+            self._spread_seconds = max(
+                WINDOW_FACTOR * window_seconds - shortest_seconds, MIN_SPREAD_FRACTION * window_seconds
+            )
+        # The spread removes as much queueing from the samples, and the last position waits for the rest of the window.
+        queued_seconds = max(statistics.median_low(samples), window_seconds)
+        self._reserve_seconds = max(queued_seconds - self._spread_seconds, shortest_seconds)

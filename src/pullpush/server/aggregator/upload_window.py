@@ -44,6 +44,8 @@ class UploadWindow:
     def __init__(self) -> None:
         self.seconds = 0.0
         """The shorter window of the last two rounds with uploads, so that a pause in one round has no effect."""
+        self.worker_count = 0
+        """The number of workers that uploaded in the last of those rounds."""
         self._previous_seconds = 0.0
         self._round = -1
         self._uploads: dict[tuple[int, int], TimedUpload] = {}
@@ -62,6 +64,7 @@ class UploadWindow:
             if receipt.header.round != self._round:
                 seconds = estimate_window(list(self._uploads.values()))
                 self.seconds, self._previous_seconds = min(seconds, self._previous_seconds), seconds
+                self.worker_count = len({worker for worker, _ in self._uploads})
                 self._round, self._uploads = receipt.header.round, {}
             self._uploads[receipt.worker, receipt.slice_index] = TimedUpload(started_at, ended_at, byte_count)
         return receipt
