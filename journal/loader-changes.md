@@ -15,12 +15,12 @@ assign `collate_fn`, or change a sampler's weights. The worker assumed that they
 | A stream with `allow_repeats` | Never; its next pass gets new processes | It cannot return to its position ([WRONG-1151](bugs/wrong-1151-stream-restarts-in-each-epoch.md)). |
 
 I first meant to reopen streams always too. A stream that is longer than a run of 90 epochs would then be loaded 45 times (computed), and with `allow_repeats` it would never get past its first epoch's data. A function that skips by loading has that cost now, and so needs few epochs.
-No exact test exists for whether a script has changed a stream. The comparison misses a global variable, a class attribute, a container that is changed in place, and a change made within an epoch.
+No exact test exists for whether a script has changed a stream. The comparison misses a value that is nested more deeply than a scalar in a held object, and a change made within an epoch.
 
 Restarting in every round would need no rule at all, but drops the prefetched batches each time. Only an audited worker with `on_round_start` does it. Without auditors, the comparison decides after that hook.
 
 `set_epoch` has two meanings, a seed and a curriculum's progress. Passing the run's epoch in place of the pass number would repeat an order whenever an epoch has several passes. The script's own call states which it means, so the worker wraps the method to see that call.
-This applies to a map-style dataset and its loader. A sampler's and a stream's argument is still the worker's, since nearly every distributed script calls `sampler.set_epoch` for the shuffle alone.
+This applies to a map-style dataset, its loader and a sampler of the script's own class. A stream's argument is still the worker's, and so is that of a library's sampler, which uses it for the shuffle alone.
 
 ## Cost
 
@@ -36,7 +36,7 @@ From an epoch's end to the next batch took 203, 164 and 79 ms, with two persiste
 
 ## The loop record
 
-A restart derives everything from the round, and three facts do not follow from it: the true position of a worker that is ahead, a batch that cannot be loaded, and the parameters that earlier epochs froze or unfroze.
+A restart derives everything from the round, and four facts do not follow from it: the true position of a worker that is ahead, a batch that cannot be loaded, the parameters that earlier epochs froze or unfroze, and the bounds of the loop's clamps.
 Each rank stores them in `loops/` in the worker's directory, before a round's upload and only if they have changed. An ordinary loop writes nothing, and pays one pass over the parameters' flags in each round.
 
 The commit would also serve a new host, but a hostile worker could then set what others train, and a position differs between workers. An auditor has neither, so an audited worker keeps no record, and its self-test refuses a script that would need the flags.

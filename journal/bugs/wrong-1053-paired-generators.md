@@ -24,6 +24,12 @@ I also found that a generator which `worker_init_fn` creates was never reseeded,
 ## Cost and limits
 
 A step costs the same; [the design entry](../loader-changes.md) has the cost of a pass. Generators with equal seeds that draw different amounts are equal again at the start of each batch, where plain PyTorch lets them drift apart.
-A generator that only a closure, a global variable or a non-callable helper object holds is not found, and keeps the script's seed. If its partner is found, the two still diverge.
 
-Tests: `test_equal_generators_stay_equal_and_others_stay_different` and the two tests after it, in tests/pytorch/test_loader_changes.py.
+## A partner outside the attributes
+
+A generator in a closure, a default argument, a global variable, a class or a helper object kept the script's seed, while its partner was reseeded. If the attributes hold any generator, the worker now also searches all that the dataset's code can reach, and adds those generators that equal a found one.
+Two generators that are both hidden keep their seeds, and so stay equal. The search runs once in each loader process, and visits at most 20,000 objects.
+
+Searching the whole heap was rejected. It would also reseed an equal generator of the validation set, and a forked loader process would copy every page.
+
+Tests: `test_equal_generators_stay_equal_and_others_stay_different` and the three tests after it, in tests/pytorch/test_loader_changes.py.

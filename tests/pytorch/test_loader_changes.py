@@ -3,12 +3,20 @@
 import copy
 import random
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.utils.data import DataLoader, Dataset, IterableDataset, WeightedRandomSampler, get_worker_info
+from torch.utils.data import (
+    DataLoader,
+    Dataset,
+    DistributedSampler,
+    IterableDataset,
+    WeightedRandomSampler,
+    get_worker_info,
+)
 
 from pullpush import ConfigError, Worker
 from pullpush.config import RunSettings
@@ -73,11 +81,37 @@ def test_equal_generators_stay_equal_and_others_stay_different(create_generator,
     assert read_batches(create_loader(), 3, 1) == batches[10:]
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-1053: a generator that only a closure holds is not found")
-def test_generator_in_a_closure_stays_equal_to_its_partner():
-    first, second = (RandomTransform(random.Random(0)) for _ in range(2))
-    batches = read_batches(DataLoader(Draws(first, lambda index: second(index + 1)), None), 1, 1)
-    assert all(one == other for one, other in batches)
+GLOBAL_SETTINGS = SimpleNamespace(generator=None)
+GLOBAL_SETTING = -1
+
+
+def create_hidden_transform(holder, generator, monkeypatch):
+    class Transform:
+        def __call__(self, _):
+            return draw_number(self.helper.generator)
+
+    transform = Transform()
+    if holder == "closure":
+        return lambda _: draw_number(generator)
+    if holder == "default":
+        return lambda _, generator=generator: draw_number(generator)
+    if holder == "method":
+        return RandomTransform(generator).forward
+    if holder == "global":
+        monkeypatch.setattr(GLOBAL_SETTINGS, "generator", generator)
+        return lambda _: draw_number(GLOBAL_SETTINGS.generator)
+    (Transform if holder == "class" else transform).helper = SimpleNamespace(generator=generator)
+    return transform
+
+
+@pytest.mark.parametrize("num_workers", [0, 1])
+@pytest.mark.parametrize("holder", ["closure", "default", "method", "global", "class", "helper"])
+def test_generator_outside_the_attributes_stays_equal_to_its_partner(holder, num_workers, monkeypatch):
+    """WRONG-1053"""
+    second = create_hidden_transform(holder, np.random.default_rng(0), monkeypatch)
+    dataset = Draws(RandomTransform(np.random.default_rng(0)), second)
+    batches = read_batches(DataLoader(dataset, None, num_workers=num_workers), 1, 3)
+    assert all(one == other for one, other in batches) and len(set(batches)) == 15
 
 
 def test_validation_that_draws_from_one_generator_changes_no_batch():
@@ -227,8 +261,28 @@ def test_set_epoch_hides_no_other_change_of_a_stream():
     assert read_epochs(stream, begin_epoch)[1][0] == (6, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-1054: only an assigned attribute restarts a stream")
+@pytest.mark.parametrize("holder", ["global", "object", "dict"])
+def test_change_of_a_value_that_a_stream_reads_takes_effect(holder, monkeypatch):
+    """WRONG-1054"""
+
+    class Stream(SettingsStream):
+        def __iter__(self):
+            return zip(
+                range(100), [max(GLOBAL_SETTING, self.options.setting, self.table["setting"])] * 100, strict=True
+            )
+
+    stream = Stream()
+    stream.options, stream.table = SimpleNamespace(setting=-1), {"setting": -1}
+    assign_setting = {
+        "global": partial(monkeypatch.setitem, globals(), "GLOBAL_SETTING"),
+        "object": partial(setattr, stream.options, "setting"),
+        "dict": partial(stream.table.__setitem__, "setting"),
+    }
+    assert read_epochs(stream, assign_setting[holder])[1][0] == (6, 1)
+
+
 def test_change_of_a_streams_class_attribute_takes_effect(monkeypatch):
+    """WRONG-1054"""
     epochs = read_epochs(SettingsStream(), partial(monkeypatch.setattr, SettingsStream, "setting"))
     assert epochs[1][0] == (6, 1)
 
@@ -259,6 +313,34 @@ def test_dataset_keeps_the_epoch_that_the_script_sets(options):
     assert [setting for _, setting in epochs[0] + epochs[1]] == [10] * 6 + [11] * 6
     epochs = read_epochs(DataLoader(Curriculum(), None, **options), lambda _: None)
     assert [setting for _, setting in epochs[0] + epochs[1]] == [0] * 4 + [1] * 4 + [2] * 4
+
+
+class CurriculumSampler(DistributedSampler):
+    def __iter__(self):
+        return iter([self.epoch] * 4)
+
+
+def test_sampler_of_the_script_keeps_the_epoch_that_the_script_sets():
+    """WRONG-1054"""
+    loader = DataLoader(VALUES, 1, sampler=CurriculumSampler(VALUES[:4], 1, 0))
+    epochs = read_epochs(loader, lambda epoch: loader.sampler.set_epoch(epoch + 10))
+    assert [int(batch) for batch in epochs[0] + epochs[1]] == [10] * 6 + [11] * 6
+
+
+def test_sampler_of_torch_gets_another_seed_in_each_pass():
+    loader = DataLoader(VALUES, 100, sampler=DistributedSampler(VALUES, 1, 0))
+    epochs = read_epochs(loader, loader.sampler.set_epoch)
+    assert len({tuple(batch.tolist()) for batch in epochs[0] + epochs[1]}) == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1054: a stream's epoch is its position")
+def test_stream_keeps_the_epoch_that_the_script_sets():
+    class CurriculumStream(SettingsStream):
+        def set_epoch(self, epoch):
+            self.setting = epoch
+
+    stream = CurriculumStream()
+    assert read_epochs(stream, lambda epoch: stream.set_epoch(epoch + 10))[1][0][1] == 11
 
 
 def test_change_of_the_dataset_in_on_round_start_takes_effect():

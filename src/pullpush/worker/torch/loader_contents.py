@@ -4,11 +4,14 @@ import pickle
 import random
 from collections.abc import Collection, Iterable, Iterator
 from functools import partial
+from types import FunctionType
 from typing import Any
 
 import numpy as np
 import torch
 from torch.utils.data import Dataset
+
+from pullpush.worker.torch.referenced_values import list_reachable_objects, list_referents
 
 _GENERATOR_CLASSES = torch.Generator, random.Random, np.random.RandomState, np.random.Generator
 
@@ -21,13 +24,22 @@ class OwnGenerators:
 
     def __init__(self) -> None:
         self.members: list[tuple[Any, int]] = []
+        self._searched: list[Any] = []
+        """The generators in the owners' attributes at the last search for partners."""
+        self._partners: list[Any] = []
 
-    def collect_from(self, owners: Iterable[object]) -> None:
+    def collect_from(self, owners: Collection[object], *, includes_partners: bool = False) -> None:
         """Replaces `members` by the generators of `owners`.
 
-        Generators that shared an index keep sharing one, so a validation that draws from them changes no batch.
+        Generators that shared an index keep sharing one, so a validation that draws from them changes no batch. With
+        `includes_partners`, it adds each generator that the owners' code can reach and that equals one of theirs.
         """
         generators = {id(value): value for owner in owners for value in list_values(owner) if _is_generator(value)}
+        if includes_partners:
+            if list(generators) != list(map(id, self._searched)):
+                self._searched = list(generators.values())
+                self._partners = self._find_partners(owners)
+            generators |= {id(partner): partner for partner in self._partners}
         previous_indices = {id(generator): index for generator, index in self.members}
         first_indices: dict[bytes | int, int] = {}
         self.members = []
@@ -38,9 +50,18 @@ class OwnGenerators:
             first_indices.update(dict.fromkeys(keys, seed_index))
             self.members.append((generator, seed_index))
 
+    def _find_partners(self, owners: Iterable[object]) -> list[Any]:
+        states = set(map(_serialize_state, self._searched))
+        known_ids = set(map(id, self._partners))
+        candidates = filter(_is_generator, list_reachable_objects(owners))
+        return [value for value in candidates if id(value) in known_ids or _serialize_state(value) in states]
+
 
 class LoaderSettings:
-    """A snapshot of the attributes of a loader's datasets, transforms and collation."""
+    """A snapshot of what a loader's datasets, transforms and collation read.
+
+    That is their attributes, their classes' attributes, their functions' variables, and the scalars within those.
+    """
 
     def __init__(self, loader: object) -> None:
         self._loader = loader
@@ -55,7 +76,11 @@ class LoaderSettings:
         loader = self._loader
         roots = [getattr(loader, name, None) for name in ("collate_fn", "worker_init_fn", "num_workers")]
         owners = list_nested_owners([getattr(loader, "dataset", loader), *roots])
-        return owners + [value for owner in owners for value in list_values(owner)]
+        values = [value for owner in owners for value in list_values(owner)]
+        values += [value for owner_class in dict.fromkeys(map(type, owners)) for value in list_referents(owner_class)]
+        functions = [value for value in owners + values if type(value) is FunctionType]
+        values += [value for function in functions for value in list_referents(function)]
+        return owners + values + [scalar for value in values for scalar in _list_scalars(value)]
 
 
 def list_nested_owners(roots: Iterable[object]) -> list[object]:
@@ -81,6 +106,15 @@ def list_values(owner: object) -> Iterator[object]:
         # The first member decides, so that a list of a million samples is not searched.
         first = next(iter(members), None)
         yield from members if callable(first) or _is_owner(first) or _is_generator(first) else [value]
+
+
+def _list_scalars(value: object) -> list[object]:
+    """Returns the scalar items or attributes of `value`, such as a configuration object."""
+    if _is_generator(value):
+        return []
+    members = list_referents(value)
+    members += [item for member in members if type(member) is dict for item in list_referents(member)]
+    return [member for member in members if type(member) in (bool, int, float, str)]
 
 
 def _is_owner(value: object) -> bool:

@@ -78,7 +78,7 @@ class _SeededDataset(Dataset[Any]):
             self.epoch = key.epoch
             self._has_generators = False
         if not self._has_generators:  # `worker_init_fn` and `set_epoch` may replace or seed the generators.
-            self._generators.collect_from(list_nested_owners([self.dataset, self._collate]))
+            self._generators.collect_from(list_nested_owners([self.dataset, self._collate]), includes_partners=True)
             self._has_generators = True
         self._seeds.seed_global_generators(Purpose.AUGMENTATION, key.epoch, key.offset)
         self._seeds.seed_own_generators(self._generators, Purpose.AUGMENTATION, key.epoch, key.offset)

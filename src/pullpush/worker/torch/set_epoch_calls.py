@@ -1,4 +1,4 @@
-"""Notes whether the script itself calls `set_epoch` of a loader or a dataset, as it does for a curriculum."""
+"""Notes whether the script itself calls `set_epoch` of a loader, a dataset or a sampler, as for a curriculum."""
 
 import contextlib
 import functools
