@@ -19,6 +19,15 @@ A decay is refused if it begins beyond 1.5 run lengths, if it ends there and is 
 | **Search for the decay's beginning and end** | Chosen. An exponential reaches zero by underflow, which does not count as an end. |
 | Probe a script's class with NaN as the previous rate | `max(min_lr, nan)` hides the NaN, so a recursive formula would look like an early floor. Two different rates are compared instead. |
 
-The check takes 15 ms in `Worker()` (measured on one machine). A class with its own `step`, or one that derives its rate from the previous one, cannot be sampled and stays unchecked unless it has `T_max` or `total_steps`.
+The check takes 15 ms in `Worker()` (measured on one machine).
 
-Tests: `test_schedule_is_judged_by_its_values` in tests/pytorch/test_schedule_fit.py, which also has that gap as an expected failure, and `test_stated_unit_overrides_t_in_epochs` in tests/frameworks/test_timm.py.
+## Schedulers that cannot be sampled
+
+A `MultiplicativeLR`, a recursive `get_lr` and a class with its own `step` were unchecked. The worker now steps a copy through 100,000 positions or two run lengths, and judges those values by the same limits. That takes up to about a second for each check, and only such schedulers pay it.
+
+A script's `step` can do anything ([WRONG-1155](wrong-1155-preview-has-side-effects.md)). It is therefore simulated only if its attributes are plain data, and its code reaches nothing but constants and mathematical libraries.
+Stepping it in a forked process was rejected: shared memory, as of a flag for loader processes, and written files would still change.
+
+**What stays open.** A `step` that can reach anything else, such as a logger or a dataset, stays unchecked. So does a decay that ends beyond half of the simulated positions.
+
+Tests: `test_schedule_is_judged_by_its_values` and the tests after it in tests/pytorch/test_schedule_fit.py, with that gap as an expected failure, and `test_stated_unit_overrides_t_in_epochs` in tests/frameworks/test_timm.py.

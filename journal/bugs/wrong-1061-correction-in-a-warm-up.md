@@ -21,6 +21,10 @@ The factor depends only on the round, so a replay computes the same bits. The lo
 ## Cost
 
 After its first round's steps, each process steps the scheduler through the rest of the run: 0.5 s for 100,000 steps (measured on one machine), and one step a round for a scheduler that counts rounds. No step costs more.
+
+## What stays open
+
+A scheduler with its own `step` is now previewed too, if that method [can reach nothing but the scheduler](wrong-1058-schedule-length-and-unit.md#schedulers-that-cannot-be-sampled). Any other has no floor, which is an expected failure.
 An `ArrayWorker` has no schedule, so its caller must pass such a floor itself.
 
 Tests: tests/pytorch/test_rising_rate.py.

@@ -7,6 +7,7 @@ from torch.optim import lr_scheduler as schedulers
 
 from harness.torch_training import start_cluster
 from pullpush import Worker
+from pullpush.errors import ConfigError
 from pullpush.worker.torch.schedule import Schedule
 from pullpush.worker.torch.scheduler_parts import create_factor_function
 
@@ -90,13 +91,77 @@ def test_preview_causes_no_side_effect_of_a_later_step():
     assert not late_positions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1061: a script's own step is not previewed")
-def test_rise_of_a_scheduler_with_its_own_step_is_known():
+class AugmentationSettings:
+    is_enabled = True
+
+
+def test_preview_changes_no_class_attribute_or_variable():
+    last_position = 0
+
+    class ClassSchedule(schedulers.MultiStepLR):
+        def step(self):
+            super().step()
+            AugmentationSettings.is_enabled = self.last_epoch < 5
+
+    class VariableSchedule(schedulers.MultiStepLR):
+        def step(self):
+            nonlocal last_position
+            super().step()
+            last_position = self.last_epoch
+
+    for scheduler_class in ClassSchedule, VariableSchedule:
+        optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+        schedule = Schedule(optimizer, scheduler_class(optimizer, [3]), "round", 6, 5)
+        schedule.begin_round(0)
+        schedule.get_rate_ratios(0.9)
+    assert AugmentationSettings.is_enabled and last_position == 0
+
+
+OTHER_EFFECTS = pytest.mark.xfail(strict=True, reason="WRONG-1061: a step with other effects is not previewed")
+
+
+@pytest.mark.parametrize("log", [None, pytest.param([], marks=OTHER_EFFECTS)], ids=["isolated", "with other effects"])
+def test_rise_of_a_scheduler_with_its_own_step_is_known(log, capsys):
+    """WRONG-1061"""
+
     class WarmUp(schedulers.ConstantLR):
         def step(self):
             super().step()
+            if self.last_epoch:
+                print(self.last_epoch) if log is None else log.append(self.last_epoch)
 
     optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
     schedule = Schedule(optimizer, WarmUp(optimizer, 1e-5, total_iters=1), "round", 6, 5)
     schedule.begin_round(0)
-    assert schedule.get_rate_ratios(0.9)
+    assert schedule.get_rate_ratios(0.9) == [pytest.approx(1e5)]
+    assert optimizer.param_groups[0]["lr"] == 1e-5 and not capsys.readouterr().out
+
+
+class IteratorSchedule(schedulers.LRScheduler):
+    def __init__(self, optimizer, milestones):
+        self.milestones, self.factor = milestones, 1
+        self.next_milestone = next(milestones)
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        if self.last_epoch >= self.next_milestone:
+            self.next_milestone = next(self.milestones, float("inf"))
+            self.factor *= 0.5
+        return [rate * self.factor for rate in self.base_lrs]
+
+
+def test_scheduler_keeps_its_progress_in_an_iterator():
+    """WRONG-1154"""
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    schedule = Schedule(optimizer, IteratorSchedule(optimizer, iter([2, 4])), "round", 6, 5)
+    for schedule_round in range(6):
+        schedule.begin_round(schedule_round)
+        schedule.get_rate_ratios(0.9)
+        assert optimizer.param_groups[0]["lr"] == 0.5 ** (schedule_round // 2)
+
+
+def test_scheduler_that_keeps_its_progress_in_a_generator_is_refused():
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    scheduler = IteratorSchedule(optimizer, (2 * index for index in (1, 2)))
+    with pytest.raises(ConfigError, match=r"state cannot be copied.*generator"):
+        Schedule(optimizer, scheduler, "round", 6, 5).begin_round(0)

@@ -159,8 +159,38 @@ def test_schedule_is_judged_by_its_values(scheduler_class, function, message):
         select_unit(scheduler_class(create_optimizer(), function), "step", RunLength(20, 50))
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-1058: a recursive formula cannot be sampled")
+class OwnStepScheduler(schedulers.LRScheduler):
+    def __init__(self, optimizer, length, dataset=None):
+        self.length, self.dataset = length, dataset
+        super().__init__(optimizer)
+
+    def step(self):
+        self.last_epoch += 1
+        for group in self.optimizer.param_groups:
+            group["lr"] = group["initial_lr"] * (1 + math.cos(math.pi * self.last_epoch / self.length)) / 2
+
+
+OTHER_EFFECTS = pytest.mark.xfail(strict=True, reason="WRONG-1058: a step that may have other effects is not simulated")
+
+
+@pytest.mark.parametrize("dataset", [None, pytest.param(torch.utils.data.Dataset(), marks=OTHER_EFFECTS)])
+def test_scheduler_with_its_own_step_is_judged_by_its_values(dataset):
+    """WRONG-1058"""
+    optimizer = create_optimizer()
+    rate, scheduler = optimizer.param_groups[0]["lr"], OwnStepScheduler(optimizer, 20, dataset)
+    assert select_unit(scheduler, "round", RunLength(20, 50)) == "round"
+    assert scheduler.last_epoch == 0 and optimizer.param_groups[0]["lr"] == rate
+    with pytest.raises(ConfigError, match=r"decay ends at about 3[12]"):
+        select_unit(OwnStepScheduler(optimizer, 320, dataset), "round", RunLength(20, 50))
+
+
+def test_recursive_formula_without_an_end_is_accepted():
+    for get_factor in lambda _: 0.999, lambda step: (step / (step + 1)) ** 0.1:
+        assert select_unit(schedulers.MultiplicativeLR(create_optimizer(), get_factor), "step", RunLength(20, 50))
+
+
 def test_recursive_formula_of_the_wrong_length_is_refused():
+    """WRONG-1058"""
     scheduler = schedulers.MultiplicativeLR(create_optimizer(), lambda step: 0.1 if step % 16_000 == 0 else 1)
     with pytest.raises(ConfigError):
         select_unit(scheduler, "step", RunLength(20, 50))

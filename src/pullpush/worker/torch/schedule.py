@@ -8,7 +8,6 @@ would depend on when each worker started.
 """
 
 import contextlib
-import copy
 import itertools
 import math
 import warnings
@@ -33,11 +32,14 @@ from pullpush.worker.torch.schedule_digest import (
 )
 from pullpush.worker.torch.schedule_fit import MIN_RATE
 from pullpush.worker.torch.scheduler_parts import (
+    can_preview,
     compute_first_rates,
+    copy_state,
     get_position,
     list_parts,
     read_counters,
     restore_rates,
+    suppress_output,
 )
 from pullpush.worker.torch.tensors import get_learning_rate
 from pullpush.worker_status import record_config_errors
@@ -153,14 +155,13 @@ class Schedule:
         """Call after a round's steps. Returns each group's ratio of the highest later rate to this round's, or [].
 
         Rates are means over a round, and each further round multiplies a later rate by `decay`. The first call steps
-        the scheduler through the rest of the run, unless it has a `step` of the script's, which could change anything.
+        the scheduler through the rest of the run, unless a `step` of the script's could change anything else.
         """
         if not (self._scheduler and self._unit):
             return []
-        classes: list[Any] = [self._scheduler_class, *map(type, list_parts(self._scheduler)[1:])]
-        if any(part_class.step.__module__ != LRScheduler.__module__ for part_class in classes):
-            return []
         if len(self._rate_ratios.get(self._schedule_round, ())) != len(self._optimizer.param_groups):
+            if not can_preview(self._scheduler):
+                return []
             rates = self._preview_rates(self._scheduler)
             later_peaks = np.zeros(rates.shape[1])
             for index, own in reversed(list(enumerate(rates, self._schedule_round))):
@@ -418,7 +419,7 @@ class Schedule:
         round_state = self._round_state
         self._save_round_state(scheduler)
         current_state, self._round_state = self._round_state, round_state
-        with warnings.catch_warnings(action="ignore"), contextlib.suppress(Exception):
+        with suppress_output(scheduler), contextlib.suppress(Exception):
             yield
         for current, saved in attributes:
             current.clear()
@@ -455,7 +456,7 @@ class Schedule:
             assign_options(group, {RATE_NAME: rate})  # Keeps the same tensor, which the script may hold.
 
     def _copy_state(self, state: Any, parts: list[LRScheduler]) -> Any:
-        return copy.deepcopy(state, {id(shared): shared for shared in (self._optimizer, *parts)})
+        return copy_state(state, {id(shared): shared for shared in (self._optimizer, *parts)})
 
     def _record_rates(self) -> None:
         self._options = [read_options(group) for group in self._optimizer.param_groups]

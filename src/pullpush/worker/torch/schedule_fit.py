@@ -5,8 +5,8 @@ stepwise decay begins, beyond 1.5 times the run's length; if a warm-up or a phas
 the rate is zero for more than the last tenth of the run; or if, in the first tenth, a stepwise or exponential decay
 reaches 1%, or a linear decay reaches a floor below half of its peak.
 
-The same limits apply to the sampled values of a `LambdaLR`, and of a script's own class whose rate is a function of its
-position.
+The same limits apply to the sampled values of a `LambdaLR`, a `MultiplicativeLR` and a script's own class. If the rate
+is no function of the position, a copy of the scheduler is stepped.
 """
 
 import contextlib
@@ -17,7 +17,8 @@ import numpy as np
 from torch.optim import lr_scheduler as schedulers
 from torch.optim.lr_scheduler import LRScheduler
 
-from pullpush.worker.torch.scheduler_parts import compute_factor, create_factor_function
+from pullpush.worker.torch.schedule_digest import has_custom_formula
+from pullpush.worker.torch.scheduler_parts import compute_factor, create_factor_function, simulate_factors
 
 MIN_RATE = -1e-9
 """A rate that decays to zero can be negative by a rounding error."""
@@ -33,6 +34,8 @@ _MAX_FLOOR_FRACTION = 0.5
 _SAMPLE_COUNT = 201
 _MAX_SAMPLED_LENGTH_FACTOR = 10_000
 """How many run lengths are searched for the end of a decay. It covers a length in steps under a count of rounds."""
+_MIN_SIMULATED_COUNT = 100_000
+"""A copy of a scheduler is stepped this far, which takes about a second, or through two run lengths."""
 _UNDERFLOW_FACTOR = 1e-30
 """Only an exponential decay has a positive factor below this, and it reaches zero by underflow."""
 
@@ -91,8 +94,14 @@ def find_mismatch(scheduler: LRScheduler, run_length: int, phase: range | None =
     is_lambda = isinstance(scheduler, schedulers.LambdaLR)
     if not is_lambda and (length := get_length(scheduler)) is not None:
         return _find_length_mismatch(scheduler, length, run_length, phase)
-    if get_factor := create_factor_function(scheduler):
-        mismatch = _find_function_mismatch(get_factor, run_length, phase)
+    get_factor, sampled_count = create_factor_function(scheduler), _MAX_SAMPLED_LENGTH_FACTOR * run_length
+    is_recursive = has_custom_formula(scheduler) or isinstance(scheduler, schedulers.MultiplicativeLR)
+    if not get_factor and is_recursive:
+        factors = simulate_factors(scheduler, min(max(2 * run_length, _MIN_SIMULATED_COUNT), sampled_count))
+        if len(factors) >= len(phase):
+            get_factor, sampled_count = factors.__getitem__, len(factors)
+    if get_factor:
+        mismatch = _find_function_mismatch(get_factor, run_length, phase, sampled_count)
         return mismatch and f"{type(scheduler).__name__}'s {mismatch}"
     return _find_unbounded_mismatch(scheduler, run_length, phase) if phase.stop == run_length else None
 
@@ -146,7 +155,9 @@ def _find_unbounded_mismatch(scheduler: LRScheduler, run_length: int, phase: ran
     return None
 
 
-def _find_function_mismatch(get_factor: Callable[[int], float], run_length: int, phase: range) -> str | None:
+def _find_function_mismatch(
+    get_factor: Callable[[int], float], run_length: int, phase: range, sampled_count: int
+) -> str | None:
     positions = np.unique(np.linspace(0, len(phase) - 1, _SAMPLE_COUNT).astype(int))
     factors = np.array([get_factor(int(position)) for position in positions])
     is_invalid = np.isnan(factors) | (factors < MIN_RATE)
@@ -160,13 +171,15 @@ def _find_function_mismatch(get_factor: Callable[[int], float], run_length: int,
         return f"factor is 0 from about {end:,} on"
     if len(factors) > 2 and (np.diff(factors) > 0).all():
         return f"warm-up has not ended at {run_length - 1:,}"
-    return _find_early_end(get_factor, run_length, phase) or _find_late_end(get_factor, run_length, phase)
+    return _find_early_end(get_factor, run_length, phase) or _find_late_end(
+        get_factor, run_length, phase, sampled_count
+    )
 
 
-def _find_late_end(get_factor: Callable[[int], float], run_length: int, phase: range) -> str | None:
+def _find_late_end(get_factor: Callable[[int], float], run_length: int, phase: range, sampled_count: int) -> str | None:
     """Detects a decay that begins beyond the length limit, or that ends there and is less than half done in the run."""
     limit = _MAX_LENGTH_FACTOR * run_length + 1 - phase.start
-    positions = np.geomspace(len(phase), _MAX_SAMPLED_LENGTH_FACTOR * run_length, 5 * _SAMPLE_COUNT)
+    positions = np.geomspace(len(phase), sampled_count, 5 * _SAMPLE_COUNT)
     positions = np.unique(positions.round().astype(int)) - 1
     peak = max(get_factor(int(position)) for position in np.linspace(0, len(phase) - 1, _SAMPLE_COUNT))
     factors = [get_factor(len(phase) - 1)]

@@ -3,16 +3,19 @@
 import contextlib
 import copy
 import inspect
+import io
+import math
 import warnings
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
 from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, SequentialLR
 
-from pullpush.worker.torch.group_options import assign_rates
+from pullpush.errors import ConfigError
+from pullpush.worker.torch.group_options import assign_rates, read_rates
+from pullpush.worker.torch.scheduler_isolation import is_isolated
 
 
 def read_counters(scheduler: LRScheduler) -> set[tuple[int, str, float]]:
@@ -75,22 +78,32 @@ def compute_first_rates(scheduler: LRScheduler, rates: list[Any] | None = None) 
         return rates
     if len(list_parts(scheduler)) > 1 or _has_custom_step(scheduler) or type(scheduler).get_lr is LRScheduler.get_lr:
         return None
-    return _compute_rates(scheduler, rates, _is_initial=True)
+    return _compute_rates(_copy_scheduler(scheduler), rates, _is_initial=True)
 
 
 def _copy_scheduler(scheduler: LRScheduler) -> Any:
-    """Also copies the containers that `get_lr` may consume, but no model or loader that it refers to."""
-    duplicate = copy.copy(scheduler)
-    vars(duplicate).update(_copy_container(vars(scheduler)))
-    return duplicate
+    """Returns a scheduler that shares no entry of its state dict with `scheduler`, on copies of the groups."""
+    optimizer, parts = scheduler.optimizer, list_parts(scheduler)
+    stand_in = _copy_optimizer(scheduler, read_rates(optimizer))
+    originals = [optimizer, optimizer.param_groups, *optimizer.param_groups, *parts]
+    copies = [stand_in, stand_in.param_groups, *stand_in.param_groups, *map(copy.copy, parts)]
+    memo = dict(zip(map(id, originals), copies, strict=True))
+    for part in parts:
+        names = {"optimizer", *part.state_dict()}
+        attributes = {name: value for name, value in vars(part).items() if name in names}
+        vars(memo[id(part)]).update(copy_state(attributes, memo))
+    return memo[id(scheduler)]
 
 
-def _copy_container(value: Any) -> Any:
-    if type(value) is list:
-        return list(map(_copy_container, value))
-    if type(value) is dict:
-        return {key: _copy_container(member) for key, member in value.items()}
-    return copy.copy(value) if isinstance(value, list | dict | set | deque) else value
+def copy_state(state: Any, memo: dict[int, Any]) -> Any:
+    """Returns a deep copy of a scheduler's `state`. Raises ConfigError if it holds a generator or the like."""
+    try:
+        return copy.deepcopy(state, memo)
+    except TypeError as error:
+        raise ConfigError(
+            f"the scheduler's state cannot be copied ({error}), so the worker could not repeat a round; compute the "
+            "rate from last_epoch"
+        ) from error
 
 
 def _copy_optimizer(scheduler: LRScheduler, rates: list[Any]) -> SimpleNamespace:
@@ -99,8 +112,8 @@ def _copy_optimizer(scheduler: LRScheduler, rates: list[Any]) -> SimpleNamespace
 
 
 def _compute_rates(scheduler: LRScheduler, previous_rates: list[Any], **attributes: object) -> list[Any]:
-    """Calls `get_lr` of a copy of the scheduler that has `attributes`."""
-    duplicate = _copy_scheduler(scheduler)
+    """Calls `get_lr` of a shallow copy of the scheduler that has `attributes`."""
+    duplicate: Any = copy.copy(scheduler)
     duplicate.optimizer = _copy_optimizer(scheduler, previous_rates)
     vars(duplicate).update(attributes, _get_lr_called_within_step=True)
     return list(duplicate.get_lr())
@@ -117,22 +130,53 @@ def compute_factor(scheduler: LRScheduler, position: int, previous_factor: float
 
 def create_factor_function(scheduler: LRScheduler) -> Callable[..., float] | None:
     """Returns `compute_factor` for a LambdaLR or a script's own class, if the position alone determines the rate."""
-    function = partial(compute_factor, scheduler)
     if isinstance(scheduler, LambdaLR):
-        return function
+        return partial(compute_factor, scheduler)
     is_custom = type(scheduler).get_lr.__module__ != LRScheduler.__module__
     if is_custom and len(list_parts(scheduler)) == 1 and not _has_custom_step(scheduler):
         with contextlib.suppress(Exception):
             positions = [2**exponent for exponent in range(24)]
             # A scheduler that keeps its progress in attributes gives other rates once it has been at a late position.
             advanced = _copy_scheduler(scheduler)
-            advanced.optimizer = _copy_optimizer(scheduler, scheduler.base_lrs)
             vars(advanced).update(last_epoch=positions[-1], _step_count=positions[-1] + 1, _is_initial=False)
             with warnings.catch_warnings(action="ignore"):
                 advanced.get_lr()
-            if all(function(position) == compute_factor(advanced, position, 0.5) for position in positions):
-                return function
+            if all(
+                compute_factor(_copy_scheduler(scheduler), position) == compute_factor(advanced, position, 0.5)
+                for position in positions
+            ):
+                return partial(compute_factor, _copy_scheduler(scheduler))
     return None
+
+
+def can_preview(scheduler: LRScheduler) -> bool:
+    """Returns whether stepping the scheduler has no effect beyond its state and its optimizer's options."""
+    return not any(map(_has_custom_step, list_parts(scheduler))) or is_isolated(scheduler)
+
+
+def simulate_factors(scheduler: LRScheduler, count: int) -> list[float]:
+    """Returns the largest rate at each of the first `count` positions, relative to the peak, from stepping a copy.
+
+    The list ends where `step` raises. It is empty if the scheduler has begun, or if it cannot be previewed.
+    """
+    rates: list[float] = []
+    if get_position(scheduler) == 0 and can_preview(scheduler):
+        with suppress_output(scheduler), contextlib.suppress(Exception):
+            duplicate = _copy_scheduler(scheduler)
+            while len(rates) < count:
+                rates.append(max(read_rates(duplicate.optimizer)))
+                duplicate.step()
+    peak = max(filter(math.isfinite, rates), default=0) or 1
+    return [rate / peak for rate in rates]
+
+
+@contextlib.contextmanager
+def suppress_output(scheduler: LRScheduler) -> Iterator[None]:
+    """Discards warnings, and what a `step` of the script's prints at positions that the run has not reached."""
+    has_custom_step = any(map(_has_custom_step, list_parts(scheduler)))
+    redirection = contextlib.redirect_stdout(io.StringIO()) if has_custom_step else contextlib.nullcontext()
+    with warnings.catch_warnings(action="ignore"), redirection:
+        yield
 
 
 def get_position(scheduler: LRScheduler | None) -> int:
