@@ -25,7 +25,11 @@ A loop with a fixed order accumulated four batches without `batches_per_step`. A
 | Option | Result |
 |---|---|
 | Refuse a fixed order once the worker is ahead | A scaler's skipped step also puts a worker ahead, and a script's own sampler does not show whether it is fixed. |
-| Measure the batches of the first step, and jump | That step's batches are repeats, and skipped steps distort the ratio. |
+| Measure the batches of the first step, and jump | That step's batches are repeats, and skipped steps distort the ratio. See below for what made it work. |
 | **Store the position on the host** | Chosen: see [the loop record](../loader-changes.md#the-loop-record). |
 
-On a new host the repeats remain. `test_fixed_order_continues_under_undeclared_accumulation` in tests/pytorch/test_loop_record.py shows both cases, the second as an expected failure.
+A new host has no record, and must yield a batch before it can know how many a step takes. If its first step takes more than `batches_per_step`, it measures a second step too, undoes both, and jumps by the smaller count.
+The steps that a new gradient scaler skips therefore do not distort the count, and the repeated batches leave nothing in the model. That costs two steps per such restart, and one flag per step.
+If the number of batches varies from step to step, the position is only an estimate.
+
+Tests: `test_fixed_order_continues_under_undeclared_accumulation` and `test_new_host_trains_on_no_batch_twice_under_undeclared_accumulation` in tests/pytorch/test_loop_record.py.

@@ -20,11 +20,14 @@ Following the first and the third is impossible. An epoch that ends inside a rou
 | Call the trainers' epoch hooks for them | A hook that clusters the data would run 89 times in each restart and each replay. |
 | Reset the flags before each epoch, and refuse a script that does not set them again | It refuses scripts that are right without a restart. |
 | Restore the flags after the script's code at the top of the epoch | It overrides a script that freezes a layer again in that epoch. |
-| **Restore them before that code** | Chosen. It applies only to the optimizer's parameters, because scripts guard `add_param_group` by `requires_grad`. A group that is still missing after a round is refused. |
+| Restore them before that code | It skipped code that tests them ([WRONG-1157](wrong-1157-restored-flags-skip-guarded-code.md)). |
+| Yield an epoch whose `==` is true for every skipped epoch | Not built. It runs only the first branch of an `elif`, and repeats what the commit already has, such as a reinitialization. |
+| **Restore those that the script's first step leaves unassigned** | Chosen. It applies only to the optimizer's parameters, because scripts guard `add_param_group` by `requires_grad`. A group that is still missing after a round is refused. |
 
 ## What remains
 
 A worker on a new host has no record. A worker that misses a whole epoch, or a late run that skips one, never runs that epoch's code. Other one-time changes, as of a dataset, are not restored.
+No general fix exists: `if epoch == 5: use_mixup = False` changes only a local variable, so the worker can neither see nor restore it without running that epoch.
 With auditors, the self-test refuses all scripts whose rounds depend on such a change.
 
 Tests: tests/pytorch/test_epochs.py, test_loader_changes.py and test_loop_record.py, which has the new host as an expected failure, and the trainers' tests in tests/frameworks/.

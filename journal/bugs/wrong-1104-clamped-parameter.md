@@ -1,4 +1,4 @@
-# WRONG-1104: a parameter that the loop clamps is committed outside its range (open)
+# WRONG-1104: a parameter that the loop clamps is committed outside its range
 
 A test of ordinary scripts found it. The loop clamps a scale to 0.001 or more after each step, and its forward pass needs a positive scale. Round 3 committed -0.011, and every restart crashed on that commit.
 
@@ -8,14 +8,32 @@ A commit is no convex combination of the local models: the 4-bit rounding, the w
 
 ## Options
 
-None was built.
-
 | Option | Verdict |
 |---|---|
 | Send small tensors without rounding | The offsets and the momentum still cross the bound. |
-| Limit a round's start to the range of the worker's last local tensor | That would also limit tensors without a bound. A restarted worker has no such range, so the crash would remain. |
-| Infer the bound from values that are equal after a batch | It guesses, fails for a scalar, and has the same gap after a restart. |
+| Limit a round's start to the range of the worker's last local tensor | That would also limit tensors without a bound. |
+| Infer the bound from values that are equal after a batch | It guesses, fails for a scalar, and misses a bound that only the momentum crosses. |
 | Refuse a loop that changes weights after its step | That ends scripts which work, such as those that clamp a temperature or a critic's weights. |
-| A callback that projects each loaded model | It is exact, but a script that does not pass it fails as before. Clamping before the forward pass has the same effect, and needs no new argument. |
+| A callback that projects each loaded model | A script that does not pass it fails as before. |
+| **Read the bounds from the loop's own call** | Chosen. |
 
-The manual now names that remedy. The expected failure is `test_parameter_that_the_loop_clamps_after_each_step_stays_in_its_range`.
+## The fix
+
+From a round's first step to the end of that batch, a torch function mode sees the loop's calls. A `clamp`, `clip` or `relu` with scalar bounds counts if its result becomes a whole parameter, in place or by assignment, and the parameter still satisfies it after the batch.
+The worker repeats it on each model that it loads: a round's start, the module between epochs, and the final model. At a round's start the clamp joins the update, as the loop's own would one step later.
+
+The bounds are a part of the carried state, so a replay repeats them, and of the loop record, for a restart.
+
+**What failed.** I first inserted the mode above any device context, since `set_default_device` needs to be lowest. But `with torch.device(...)` pops whatever is on top, so it removed the mode and stayed active itself.
+
+## Cost
+
+Each torch call between the first step and the end of its batch passes through Python, once a round. A compiled function that the loop calls there is compiled once more. Other steps test two flags.
+
+## What stays open
+
+- The commit itself can still lie outside the range, and so can an export or an evaluator's model. Clamping it needs the bounds in the stored record, since replicas and workers replay the outer step, and so a new format.
+- A worker on a new host, or an audited one after a reset, learns the bounds only from its first step.
+- Other projections, such as a normalization or the clamp of a slice, are not repeated.
+
+Tests: tests/pytorch/test_parameter_bounds.py, with the expected failure `test_committed_parameter_is_within_the_range_of_the_loops_clamp`.

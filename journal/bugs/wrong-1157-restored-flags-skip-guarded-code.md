@@ -4,8 +4,13 @@ Found by a test that compared ordinary scripts before and after the fix of WRONG
 
 A script ran `backbone.requires_grad_(True).train()` only if the backbone was frozen. A restart restored the flags first, so the backbone stayed in evaluation mode: 93.9% against 94.6% (measured on one machine, one run each).
 
-The loop record now also has the modes that changed in the same round as a flag. That costs one pass over the modules in each round. Any other statement under such a guard is still skipped, as the manual says.
+The first fix also restored the modes that had changed along with a flag. Any other statement under such a guard was still skipped. Restoring the flags after the script's code had been rejected, because an assignment of the initial value cannot be seen in the flag.
 
-Restoring the flags after the epoch's code was rejected. An assignment of the initial value cannot be seen, so the record would undo it.
+## The fix
 
-Test: `test_mode_that_changed_with_the_flags_is_restored` in tests/pytorch/test_loop_record.py.
+A torch function mode sees that assignment. A restarted worker now leaves the flags alone until the script has run through its first step, and then restores those that it has not assigned. A guard therefore fires as in the first process, at the top of the epoch or in the batch.
+If any flag had to be restored, that step is undone, and the modules whose mode the script has not changed get the recorded one.
+
+A script that sets all its flags at the top of each epoch pays nothing. One that relies on the record pays one batch per restart, and one more compilation under `torch.compile`.
+
+Tests: `test_restart_runs_the_code_under_a_test_of_a_flag` and `test_restart_keeps_a_flag_that_its_first_epoch_assigns` in tests/pytorch/test_loop_record.py.

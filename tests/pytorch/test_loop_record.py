@@ -30,7 +30,7 @@ def remove_records(cluster):
 
 
 def train_epochs(cluster, begin_epoch, stop_epoch=None, *, has_backbone=True):
-    """Returns whether the first layer was trainable in each epoch."""
+    """Returns whether the first layer was trainable in both kept steps of each epoch."""
     model = create_model()
     optimizer = torch.optim.SGD((model if has_backbone else model[1]).parameters())
     flags = []
@@ -40,9 +40,12 @@ def train_epochs(cluster, begin_epoch, stop_epoch=None, *, has_backbone=True):
             if epoch == stop_epoch:
                 break
             begin_epoch(epoch, model, optimizer)
-            flags.append(model[0].weight.requires_grad)
+            step_flags = {}
             for _ in batches:
+                step_flags[worker.step_count] = model[0].weight.requires_grad
                 optimizer.step()
+            assert step_flags[0] == step_flags[1]
+            flags.append(step_flags[0])
     return flags
 
 
@@ -79,6 +82,45 @@ def test_mode_that_changed_with_the_flags_is_restored(cluster):
     train_until(None)
 
 
+@pytest.mark.parametrize("guard", ["epoch", "batch", "assignment"])
+def test_restart_runs_the_code_under_a_test_of_a_flag(cluster, guard):
+    """WRONG-1157"""
+
+    def train_until(stop_epoch):
+        model, has_run = create_model(), False
+        optimizer = torch.optim.SGD(model.parameters())
+
+        def unfreeze_layer():
+            if epoch < 1 or model[0].weight.requires_grad:
+                return False
+            for parameter in model[0].parameters():
+                setattr(parameter, "requires_grad", True) if guard == "assignment" else parameter.requires_grad_()
+            return True
+
+        with Worker(model, optimizer, cluster.config.path, index=0, epochs=4) as worker:
+            model[0].requires_grad_(False)
+            for epoch, batches in worker.iterate_epochs([None]):
+                if epoch == stop_epoch:
+                    break
+                has_run |= guard != "batch" and unfreeze_layer()
+                for step_count, _ in enumerate(batches):
+                    has_run |= unfreeze_layer()
+                    assert has_run == (epoch >= 1) and step_count == worker.step_count
+                    optimizer.step()
+
+    train_until(2)
+    train_until(None)
+
+
+def test_restart_keeps_a_flag_that_its_first_epoch_assigns(cluster):
+    def begin_epoch(epoch, model, _):
+        if epoch in (1, 2):
+            model[0].requires_grad_(epoch == 1)
+
+    assert train_epochs(cluster, begin_epoch, 2) == [False, True]
+    assert train_epochs(cluster, begin_epoch) == [False, False]
+
+
 def test_restart_that_lacks_an_added_group_is_refused(cluster):
     def add_group(epoch, model, optimizer):
         if epoch == 1:
@@ -105,15 +147,39 @@ def read_values(cluster, loader, values, *, batches_per_step=1, stop_round=None)
                 optimizer.step()
 
 
-@pytest.mark.parametrize("is_new_host", [False, NEW_HOST])
-def test_fixed_order_continues_under_undeclared_accumulation(cluster, is_new_host):
+def test_fixed_order_continues_under_undeclared_accumulation(cluster):
     """WRONG-1055"""
     values = []
     read_values(cluster, range(100), values, batches_per_step=3, stop_round=3)
-    if is_new_host:
-        remove_records(cluster)
     read_values(cluster, range(100), values, batches_per_step=3)
     assert values == list(range(24))
+
+
+@pytest.mark.parametrize(("batches_per_step", "skipped_count"), [(3, 0), (3, 2), (1, 2)])
+def test_new_host_trains_on_no_batch_twice_under_undeclared_accumulation(tmp_path, batches_per_step, skipped_count):
+    """WRONG-1055. Each weight counts the uses of one batch. The restart first skips steps, as a new scaler does."""
+
+    def train_until(stop_round, skipped_count):
+        model = nn.ParameterList([torch.zeros(40)])
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            for batch_count, index in enumerate(worker.iterate(range(40)), 1):
+                if worker.round.number == stop_round:
+                    return None
+                (-model[0][index]).backward()
+                if batch_count % batches_per_step == 0:
+                    if batch_count > skipped_count * batches_per_step:
+                        optimizer.step()
+                    optimizer.zero_grad()
+        return model[0].round().tolist()
+
+    model = nn.ParameterList([torch.zeros(40)])
+    with start_cluster(tmp_path, model, rounds=4, local_steps=2, algorithm=PLAIN_AVERAGE) as cluster:
+        train_until(3, 0)
+        shutil.rmtree(select_worker_state_directory(cluster.config) / "loops", ignore_errors=True)
+        use_counts = train_until(None, skipped_count)
+    assert max(use_counts) == 1 and sum(use_counts) == 8 * batches_per_step
+    assert batches_per_step == 1 or use_counts[:24] == [1] * 24
 
 
 @pytest.mark.parametrize(("failure_count", "expected"), [(1, [2, 3, 4, 5, 6, 7]), (2, [4, 5, 6, 7, 8, 9])])

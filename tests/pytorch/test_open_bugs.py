@@ -11,7 +11,7 @@ import torch
 from torch import nn
 
 from harness.torch_training import create_classifier, start_cluster
-from pullpush import Client, Worker
+from pullpush import Client
 from pullpush.launcher.topology import get_worker_environment
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from tests.pytorch.batch_norm_rounds import create_round, run_round
@@ -32,21 +32,6 @@ def test_safetensors_loads_an_export_with_tied_tensors_strictly(tmp_path):
     with start_cluster(tmp_path, model, rounds=1, local_steps=1) as cluster, Client(cluster.config.path) as client:
         client.export(tmp_path / "export.safetensors", 0)
     safetensors.torch.load_model(model, tmp_path / "export.safetensors")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1104: the commits do not know the loop's clamp")
-def test_parameter_that_the_loop_clamps_after_each_step_stays_in_its_range(tmp_path):
-    model = nn.ParameterList([torch.ones(4)])
-    optimizer = torch.optim.SGD(model.parameters(), 1)
-    with (
-        start_cluster(tmp_path, model, rounds=2, local_steps=1) as cluster,
-        Worker(model, optimizer, cluster.config.path, index=0) as worker,
-    ):
-        for _ in worker.iterate([None]):
-            assert model[0].min() >= 0
-            model[0].sum().backward()
-            optimizer.step()
-            model[0].data.clamp_(min=0.001)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1050: restoring the buffers does not undo a pass")

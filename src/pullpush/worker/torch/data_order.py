@@ -1,7 +1,7 @@
 """Decides which batch a worker takes next, and seeds its augmentation and its step. See journal/data-order.md.
 
-A worker that takes more batches than `batches_per_step` states moves to other shuffles. A fixed order or a function
-cannot, and repeats the excess on a new host. Batches arrive in the sampler's order, even with `in_order=False`. A
+A worker that takes more batches than `batches_per_step` states moves to other shuffles. On a new host it measures
+its batches per step, and continues from there. Batches arrive in the sampler's order, even with `in_order=False`. A
 sampler without `set_epoch` may count its epochs, so a restart draws the indices of all earlier epochs from it again.
 """
 
@@ -36,6 +36,9 @@ class DataOrder:
         """Whether round 1 begins with the last two batches of a pass over the shard, as it does in a self-test."""
         self.min_position = 0
         """The position before which a restart may not continue, since an earlier process has been there."""
+        self.is_position_estimated = False
+        """Whether the position assumes `batches_per_step`, so that `correct_position` is due."""
+        self._first_batch_count = 0
         self._has_failed = False
         self._seeds = seeds
         self._run = run
@@ -83,6 +86,24 @@ class DataOrder:
         self._past_step_count = current.schedule_round * self._run.local_steps + current.batch_norm.undone_step_count
         if self._cursor is None:
             self._cursor = Cursor(current.number, max(self._past_step_count * self.batches_per_step, self.min_position))
+            is_unrecorded = self._past_step_count > 0 and not (self.min_position or self.is_audited)
+            self.is_position_estimated = is_unrecorded and self._source.can_resume
+
+    def correct_position(self, batch_count: int) -> bool:
+        """Call after a step of `batch_count` batches. Returns whether to undo it, since they may have been repeats.
+
+        The smaller count of two steps decides, because a new gradient scaler skips its first steps.
+        """
+        assert self._cursor is not None
+        if batch_count <= self.batches_per_step:
+            self.is_position_estimated = False
+            return False
+        if self._first_batch_count:
+            self._close_epoch()
+            self._cursor.position = self._past_step_count * min(batch_count, self._first_batch_count)
+            self._cursor.epoch, self.is_position_estimated = UNKNOWN_EPOCH, False
+        self._first_batch_count = batch_count
+        return True
 
     def begin_round(self, current: Round) -> None:
         """Call before a round's first batch, also if the round is repeated."""

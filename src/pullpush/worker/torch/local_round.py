@@ -30,7 +30,6 @@ from pullpush.worker.torch.preconditioner import Preconditioner
 from pullpush.worker.torch.ranks import RankStates
 from pullpush.worker.torch.schedule_group import ScheduleGroup
 from pullpush.worker.torch.step_hooks import StepHooks
-from pullpush.worker.torch.tensors import convert_to_tensor
 
 
 @dataclass(frozen=True)
@@ -71,6 +70,8 @@ class LocalRound:
         """The number of batches in this round, by which a replay ends the round at the same point."""
         self.batch_digest = ""
         """The digest of the round's first batch, in an audited run."""
+        self.must_undo_step = False
+        """Whether to undo the batch just taken. It may be set only until the process has kept a step."""
         self._transfer = transfer
         self._ranks = transfer.ranks
         self._arrays = arrays = transfer.arrays
@@ -80,7 +81,9 @@ class LocalRound:
         self._data = data
         self._rollback = OptimizerRollback(transfer.model, optimizer)
         self._divergence = DivergenceMonitor(transfer.model, optimizer, arrays.committed.parameters, worker_index)
-        self._steps = StepHooks(transfer.model, optimizer, arrays, schedule, batch_norm, self._rollback, preconditioner)
+        self._steps = StepHooks(
+            transfer.model, optimizer, arrays, schedule, batch_norm, self._rollback, preconditioner, transfer.bounds
+        )
         self._preconditioner = preconditioner
         self._changes = ModuleChanges(transfer.model, arrays.layout, is_audited=data.is_audited)
         self._is_repeated_pause = False
@@ -166,6 +169,7 @@ class LocalRound:
             enable_determinism()
             self._transfer.model.zero_grad()  # A round that ended without a step has left its gradients.
         self._ranks.share_state(self._batch_norm)
+        self._ranks.share_state(self._transfer.bounds)
         is_first_round = not self.has_begun
         if current:
             self._changes.begin_round(current.schedule_round)
@@ -305,6 +309,7 @@ class LocalRound:
             "divergence": self._divergence,
             "schedule": self._schedule,
             "batch_norm": self._batch_norm,
+            "bounds": self._transfer.bounds,
             "data": self._data if self._ranks.count == 1 else RankStates(self._data, self._ranks),
         }
         return holders | ({"preconditioner": self._preconditioner} if self._preconditioner else {})
@@ -314,8 +319,11 @@ class LocalRound:
         self._schedule.check_rates()
         self._transfer.averages.record_batch()
         if has_stepped := self._steps.has_stepped:
+            if self._data.is_position_estimated:
+                self.must_undo_step |= self._data.correct_position(self.batch_count - self._stepped_batch_count)
             self._stepped_batch_count = self.batch_count
-        if has_stepped and self._has_used_wrong_rate(current):
+        if has_stepped and (self._has_used_wrong_rate(current) or self.must_undo_step):
+            self.must_undo_step = False
             self._undo_steps()
             self._rewind_schedule(current)
             self._begin_batch_norm(current)
@@ -364,8 +372,7 @@ class LocalRound:
             self._schedule.ignore_calls(False)
             if not self._is_repeated_pause:
                 self._changes.clear()
-                views = self._arrays.committed.views
-                self._changes.record({name: convert_to_tensor(array) for name, array in views.items()})
+                self._changes.record(self._transfer.get_committed_state())
             self._load_start()
         self._phase = "running"
         self._modes = self._describe_modes() if self._data.is_audited else {}

@@ -2,21 +2,25 @@
 
 import contextlib
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
+import torch
 from msgspec.structs import replace
-from torch import Tensor, nn
+from torch import Tensor
 from torch.optim import Optimizer
 
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import append_digest, read_checked, write_in_place
+from pullpush.worker.torch.call_observer import CallObserver
 from pullpush.worker.torch.data_order import DataOrder
-from pullpush.worker.torch.ranks import Ranks
+from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.tensors import list_optimizer_parameters
 
 _logger = logging.getLogger(__name__)
+_SET_FLAG = vars(torch._C.TensorBase)["requires_grad"].__set__
 
 
 class _Facts(msgspec.Struct, frozen=True):
@@ -30,26 +34,28 @@ class _Facts(msgspec.Struct, frozen=True):
     requires_grad: Mapping[str, bool] = {}
     """The flag of each parameter that the loop has frozen, unfrozen or added to the optimizer, by name."""
     training: Mapping[str, bool] = {}
-    """The mode of each module that changed it along with `requires_grad`, since a flag may guard both changes."""
+    """The mode of each module that changed it along with `requires_grad`, as of the last round."""
+    bounds: Mapping[str, tuple[str, str]] = {}
+    """`ParameterBounds.by_name` as text, since JSON has no infinity."""
 
 
 class LoopRecord:
-    """The record of one rank. A loop that takes the stated batches and changes no `requires_grad` writes no file."""
+    """The record of one rank. A loop that takes the stated batches, and freezes and clamps nothing, writes no file."""
 
     def __init__(
         self,
         path: Path,
         run_id: str,
-        ranks: Ranks,
+        transfer: ModelTransfer,
         data: DataOrder,
-        model: nn.Module,
         optimizer: Optimizer,
         excluded_parameters: Iterable[Tensor],
     ) -> None:
         """Loads the record, and moves `data` to its position. The ranks adopt the record that is furthest ahead."""
         self._path = path
         self._data = data
-        self._model = model
+        self._model = model = transfer.model
+        self._bounds = transfer.bounds
         self._optimizer = optimizer
         excluded = set(excluded_parameters)
         self._names: dict[Tensor, str] = {
@@ -59,25 +65,53 @@ class LoopRecord:
         with contextlib.suppress(IntegrityError, msgspec.DecodeError):
             if (stored := msgspec.json.decode(read_checked(path).tobytes(), type=_Facts)).run_id == run_id:
                 self._facts = stored
-        records = ranks.gather_objects(self._facts)
+        records = transfer.ranks.gather_objects(self._facts)
         newest = max(records, key=lambda facts: facts.schedule_round)
         data.min_position = position = max(facts.position for facts in records)
         self._facts = replace(newest, position=position, failed_position=self._facts.failed_position)
         self._flags: dict[str, bool] = {}
         self._modes: dict[str, bool] = {}
         self._has_finished_round = False
+        self._bounds.by_name = {name: (float(lower), float(upper)) for name, (lower, upper) in newest.bounds.items()}
+        self.is_restoring = False
+        """Whether `restore_flags` is due before each batch."""
+        self._pending_flags: dict[Tensor, bool] = {}
+        """The recorded flags of the parameters whose flag this process has not assigned."""
+        self._observer = CallObserver(self._record_assignment)
 
-    def restore_flags(self, schedule_round: int) -> None:
-        """Call before the script's code at the top of its first epoch. Repeats what earlier epochs did to the flags."""
+    def begin_restoring(self, schedule_round: int) -> None:
+        """Call before the script's code at the top of its first epoch, which may test the flags and assign them."""
         if self._has_finished_round:
             return
         if schedule_round < self._facts.schedule_round:  # The run was resumed from an earlier round.
             self._facts = replace(self._facts, schedule_round=0, requires_grad={}, training={})
-        for name, parameter in self._get_optimized_parameters().items():
-            parameter.requires_grad_(self._facts.requires_grad.get(name, parameter.requires_grad))
-        for name, module in self._model.named_modules() if self._facts.training else ():
-            module.training = self._facts.training.get(name, module.training)
         self._flags, self._modes = self._read_flags(), self._read_modes()
+        parameters, recorded = self._get_optimized_parameters(), self._facts.requires_grad
+        self._pending_flags = {
+            parameters[name]: recorded[name] for name, flag in self._flags.items() if recorded.get(name, flag) != flag
+        }
+        if self._pending_flags:
+            self.is_restoring = True
+            self._observer.start()
+
+    def restore_flags(self, *, has_stepped: bool) -> bool:
+        """Once the script has run through a step, sets the flags that it has not assigned. Returns whether any was."""
+        if self._pending_flags and not has_stepped:
+            return False
+        self.close()
+        pending_flags, self._pending_flags = self._pending_flags, {}
+        for parameter, flag in pending_flags.items():
+            parameter.requires_grad_(flag)
+            parameter.grad = None
+        for name, module in self._model.named_modules() if pending_flags else ():
+            if module.training == self._modes.get(name):
+                module.training = self._facts.training.get(name, module.training)
+        return bool(pending_flags)
+
+    def close(self) -> None:
+        """Stops observing the script's assignments."""
+        self._observer.stop()
+        self.is_restoring = False
 
     def record_round(self, schedule_round: int) -> None:
         """Call after a round's steps. Raises ConfigError if an earlier process trained a parameter that this lacks."""
@@ -93,6 +127,8 @@ class LoopRecord:
             mode_changes = {name: mode for name, mode in modes.items() if mode != self._modes.get(name)}
             facts = replace(facts, training={**facts.training, **mode_changes})
         self._flags, self._modes = flags, modes
+        bounds = {name: (repr(lower), repr(upper)) for name, (lower, upper) in self._bounds.by_name.items()}
+        facts = replace(facts, bounds=bounds, training={name: modes[name] for name in facts.training if name in modes})
         self._store_facts(replace(facts, position=self._data.position) if self._data.is_ahead else facts)
 
     def record_failure(self) -> None:
@@ -108,6 +144,10 @@ class LoopRecord:
         """Call after the run."""
         with contextlib.suppress(OSError):
             self._path.unlink()
+
+    def _record_assignment(self, function: Any, arguments: Sequence[Any], *_: object) -> None:
+        if function in (Tensor.requires_grad_, _SET_FLAG):
+            self._pending_flags.pop(arguments[0], None)
 
     def _get_optimized_parameters(self) -> dict[str, Tensor]:
         parameters = list_optimizer_parameters(self._optimizer)

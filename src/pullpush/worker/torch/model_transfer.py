@@ -6,6 +6,7 @@ from torch import Tensor, nn
 from pullpush.worker.round_arrays import Round, RoundArrays
 from pullpush.worker.torch.distributed import check_equal_weights
 from pullpush.worker.torch.moving_averages import MovingAverages
+from pullpush.worker.torch.parameter_bounds import ParameterBounds
 from pullpush.worker.torch.ranks import Ranks
 from pullpush.worker.torch.tensors import convert_to_tensor, get_tensors, load_start, store_local_model
 from pullpush.worker.torch.unfreezing import Unfreezing
@@ -29,6 +30,7 @@ class ModelTransfer:
         self.arrays = arrays
         self.ranks = ranks or Ranks()
         self.averages = averages or MovingAverages(model, [])
+        self.bounds = ParameterBounds(model)
         self._unfreezing = unfreezing
         self._has_start = False
         """Whether `arrays.parameters` still holds the values of `begin_round`."""
@@ -59,6 +61,7 @@ class ModelTransfer:
             self.arrays.consensus.rewind_round()
         self._has_start = False
         load_start(self.model, self.arrays, shares_memory=self.ranks.count == 1)
+        self.bounds.clamp_parameters()
 
     def load_commit(self) -> None:
         """Sets the module to the newest committed model."""
@@ -75,10 +78,14 @@ class ModelTransfer:
         self._copy_commit()
 
     def get_committed_values(self) -> dict[Tensor, Tensor]:
-        """Returns a view of the committed value of each of the module's tensors that training can change."""
-        views, tensors = self.arrays.committed.views, get_tensors(self.model)
-        specs = (spec for spec in self.arrays.layout.specs if spec.kind != "constant")
-        return {tensors[spec.name]: convert_to_tensor(views[spec.name]) for spec in specs}
+        """Returns the committed value of each of the module's tensors that training can change."""
+        values, tensors = self.get_committed_state(), get_tensors(self.model)
+        return {tensors[spec.name]: values[spec.name] for spec in self.arrays.layout.specs if spec.kind != "constant"}
+
+    def get_committed_state(self) -> dict[str, Tensor]:
+        """Returns the values that `load_commit` sets, by name. They are views, unless the loop clamps them."""
+        views = self.arrays.committed.views
+        return self.bounds.clamp_values({name: convert_to_tensor(array) for name, array in views.items()})
 
     @torch.no_grad()
     def _copy_commit(self) -> None:
@@ -87,6 +94,7 @@ class ModelTransfer:
         for spec in self.arrays.layout.specs:
             if spec.tied_to is None:
                 tensors[spec.name].copy_(convert_to_tensor(committed.views[spec.name]))
+        self.bounds.clamp_parameters()
 
     def store_local_model(self) -> None:
         """Copies the module of rank 0 into the flat arrays."""

@@ -17,6 +17,7 @@ from pullpush.worker.torch.logit_rows import LogitRows
 from pullpush.worker.torch.master_weights import MasterWeightDetector
 from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
+from pullpush.worker.torch.parameter_bounds import ParameterBounds
 from pullpush.worker.torch.preconditioner import Preconditioner
 from pullpush.worker.torch.schedule_group import ScheduleGroup
 from pullpush.worker.torch.second_moment import (
@@ -45,6 +46,7 @@ class StepHooks:
         batch_norm: BatchNormControl,
         rollback: OptimizerRollback,
         preconditioner: Preconditioner | None,
+        bounds: ParameterBounds,
     ) -> None:
         self.phase: Literal["before", "training", "ended"] = "before"
         self.step_count = 0
@@ -58,6 +60,7 @@ class StepHooks:
         self._batch_norm = batch_norm
         self._rollback = rollback
         self._preconditioner = preconditioner
+        self._bounds = bounds
         self._corrections: list[DriftCorrection]
         self._average_second_moments: Callable[..., None]
         self._is_stepping = False
@@ -74,6 +77,7 @@ class StepHooks:
 
     def close(self) -> None:
         """Detaches from the optimizers."""
+        self._bounds.close()
         for hook in self._hooks:
             hook.remove()
 
@@ -81,6 +85,7 @@ class StepHooks:
         """Call when the model holds the round's start, also after undoing steps."""
         self.write_back_detector.record_weights()
         self._master_weights.record_start()
+        self._bounds.is_pending = True
         self._corrections = [DriftCorrection(self._model, member, self._arrays) for member in self._members]
         self._average_second_moments = partial(
             average_second_moments,
@@ -97,6 +102,8 @@ class StepHooks:
 
     def take_batch_step_count(self) -> int:
         """Call after a batch with a step. Returns its number of steps."""
+        if self._bounds.is_pending:
+            self._bounds.finish_observation()
         self.write_back_detector.record_batch()
         if self._master_weights.is_tracing:
             self._master_weights.record_batch()
@@ -194,3 +201,5 @@ class StepHooks:
             if self._master_weights.is_tracing:
                 self._master_weights.record_step()
             self.write_back_detector.record_weights()
+            if self._bounds.is_pending:
+                self._bounds.begin_observation()

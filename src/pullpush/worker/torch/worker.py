@@ -167,18 +167,18 @@ class Worker:
         seeds = Seeds(manifest.seed, self.index, ranks.rank, ranks.count)
         self._data = DataOrder(seeds, self.config.run, is_audited=self.is_replay or algorithm.rule == "audited")
         self._data.starts_at_pass_end = manifest.run_id == SELF_TEST_RUN_ID
+        transfer = ModelTransfer(model, arrays, ranks, averages, unfreezing)
         self._loop_record: LoopRecord | None = None
         if not (self._data.is_audited or is_alone(cluster_file)):  # An auditor does not have this host's files.
             path = select_worker_state_directory(self.config) / "loops" / f"worker-{self.index}.{ranks.rank}"
             self._loop_record = LoopRecord(
-                path, manifest.run_id, ranks, self._data, model, optimizer, unfreezing.parameters
+                path, manifest.run_id, transfer, self._data, optimizer, unfreezing.parameters
             )
         self._move_batch: Callable[[Any], Any] | None = None
         self._epoch: int | None = None
         self._is_within_epoch = False
         if store := os.environ.get(GRADIENT_STORE_VARIABLE):  # This hook must precede those of the local round.
             attach_gradient_averaging(store, list_members(optimizer), self.index, self.config.shard_sizes)
-        transfer = ModelTransfer(model, arrays, ranks, averages, unfreezing)
         self._local_round = LocalRound(
             transfer, optimizer, self.index, schedule, batch_norm, self._data, preconditioner
         )
@@ -217,6 +217,8 @@ class Worker:
 
     def close(self) -> None:
         """Leaves the run and detaches from the optimizer and the scheduler."""
+        if self._loop_record:
+            self._loop_record.close()
         self._driver.close()
         self._local_round.close()
         if self._ranks.is_first:
@@ -295,6 +297,8 @@ class Worker:
     def prepare_batch(self) -> bool:
         """Synchronizes if the round is over. Returns False at the end of the run or of the current epoch."""
         self._begin_first_round()
+        if self._loop_record and self._loop_record.is_restoring:
+            self._local_round.must_undo_step = self._loop_record.restore_flags(has_stepped=self.step_count > 0)
         while current := self.round:
             if self._epoch not in (None, self._length.locate(current.schedule_round, "epoch")):
                 self._local_round.pause()
@@ -323,12 +327,12 @@ class Worker:
         return self._move_batch(batch) if self._move_batch else batch
 
     def restore_frozen_parameters(self) -> None:
-        """After a restart, repeats the loop's earlier changes of `requires_grad`. Does nothing after one round.
+        """After a restart, begins to restore the loop's changes of `requires_grad`. Does nothing after one round.
 
         A framework calls it again if the script's set-up code runs after the first `begin_epoch`.
         """
         if self._loop_record and self.round:
-            self._loop_record.restore_flags(self.round.schedule_round)
+            self._loop_record.begin_restoring(self.round.schedule_round)
 
     def _begin_first_round(self) -> None:
         if self._local_round.has_begun:
