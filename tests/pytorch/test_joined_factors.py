@@ -5,6 +5,7 @@ import copy
 from collections import Counter
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -65,6 +66,16 @@ def perturb_data_between_passes(blocks, inputs):
     backpropagate(blocks(inputs))
 
 
+def keep_graph_across_passes(blocks, inputs):
+    """The later passes have other factors, and may reuse the memory of all but the first."""
+    outputs = blocks[0](inputs)
+    for _ in range(4):
+        blocks[0][1].weight.data.add_(1)
+        backpropagate(blocks(inputs[:, :, 0, :, None]))
+    blocks[0][1].weight.data.sub_(4)
+    backpropagate(outputs)
+
+
 def change_gain_within_pass(blocks, inputs):
     hidden = blocks[0](inputs)
     with torch.no_grad():
@@ -117,7 +128,7 @@ def compute_gradients(function, image_size):
     [
         *(skip_block, use_separate_branches, differentiate_inputs_first, call_twice, backpropagate_twice),
         *(perturb_data_between_passes, change_gain_within_pass, checkpoint_first_block, checkpoint_each_block),
-        *(freeze_gain, unfreeze_after_another_branch, penalize_gradients),
+        *(freeze_gain, unfreeze_after_another_branch, penalize_gradients, keep_graph_across_passes),
     ],
 )
 def test_gradients_equal_those_of_plain_autograd(monkeypatch, function, image_size):
@@ -179,6 +190,21 @@ def test_calls_in_the_plain_form_and_eager_ones_enter_one_average(monkeypatch):
 
     for forms in (True, False, False), (True, True, True):
         torch.testing.assert_close(measure_moments(forms), measure_moments([False] * 3), rtol=1e-5, atol=1e-6)
+
+
+def test_averages_do_not_depend_on_when_they_are_read():
+    def measure_sums(read_interval):
+        blocks, inputs = create_blocks(), torch.randn(21, 8, 3, 4, 4)
+        with contextlib.closing(FleetBatchNorm(blocks, 100)) as batch_norm:
+            batch_norm.begin_round(create_round(2, 100), 0.1)
+            for index, batch in enumerate(inputs):
+                blocks[: index % 4](batch * (100 if index == 7 else 1))
+                batch_norm.layers.finish_batch(index > 2)
+                if index % read_interval == 0:
+                    batch_norm.layers.averages.read_moments()
+            return batch_norm.export_state()
+
+    np.testing.assert_equal(measure_sums(1), measure_sums(100))
 
 
 def count_operators(function):

@@ -1,5 +1,7 @@
 """The channels of all BatchNorm layers as one flat axis."""
 
+from itertools import accumulate, pairwise
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,12 +23,12 @@ class ChannelMap:
         self.counts = channel_counts
         self.total_count = sum(channel_counts)
         self.layer_indices = np.repeat(np.arange(len(channel_counts)), channel_counts)
+        self.slices = [slice(*bounds) for bounds in pairwise(accumulate(channel_counts, initial=0))]
         self._epsilons = np.repeat(epsilons, channel_counts)
 
     def split_layers(self, values: Doubles) -> list[Doubles]:
         """Returns a view of each layer's part of the last axis."""
-        parts: list[Doubles] = np.split(values, np.cumsum(self.counts[:-1], dtype=np.int64), axis=-1)
-        return parts
+        return [values[..., part] for part in self.slices]
 
     def find_layers(self, mask: Mask) -> Mask:
         """Returns whether each layer has a channel in `mask`."""

@@ -20,6 +20,8 @@ is within this factor of the second's deviation. No exact test exists: a valid r
 RECENT_BATCH_COUNT = 6
 MIN_AGREEING_COUNT = 2
 """A batch that agrees with fewer recent batches is an outlier, so a lasting change counts from its third batch."""
+_MAX_QUEUED_COUNT = 8
+"""The batches that are judged in a row, while the operators' code is in the CPU's caches. No result depends on it."""
 
 
 class BatchAverages:
@@ -28,15 +30,16 @@ class BatchAverages:
     def __init__(self, channels: ChannelMap, normalizers: Sequence[Normalizer]) -> None:
         self._normalizers = normalizers
         template = torch.cat([normalizer.mean.to(normalizers[0].mean.device) for normalizer in normalizers])
+        self.template = template[:0]
+        """An empty tensor with the device and the dtype of the averages."""
         self._layer_indices = torch.tensor(channels.layer_indices, device=template.device)
         self._group_size = math.gcd(*channels.counts)
         """The size of groups of adjacent channels that never span two layers. A sum by layer first sums each group."""
         self._channel_counts = template.new_tensor(channels.counts)
         self._epsilons = template.new_tensor([part.epsilon for part in normalizers])[self._layer_indices]
-        self.recent_moments = template.new_full((RECENT_BATCH_COUNT, 2, len(template)), torch.nan)
-        """The moments of each layer's last batches, newest first, including outliers."""
-        self.sums = template.new_zeros(5, len(template))
-        """Five rows: the weighted means and variances, the weights, and the counts of calls and of batches."""
+        self._recent_moments = template.new_full((RECENT_BATCH_COUNT, 2, len(template)), torch.nan)
+        self._sums = template.new_zeros(5, len(template))
+        self._queued_batches: list[tuple[Tensor, float, bool]] = []
         self.may_have_call = np.zeros(len(normalizers), np.bool_)
         """By layer: False only if `sums` has no call of the layer. Reading this array needs no device sync."""
         self._count_versions = [part.batch_count._version for part in normalizers]
@@ -53,19 +56,27 @@ class BatchAverages:
     def add_batch(self, is_decaying: bool = True, ranks: Ranks | None = None) -> None:
         """Adds the normalizers' moments since the last call. Unless `is_decaying`, all batches weigh the same."""
         decay = 1 - self._normalizers[0].averaging_rate
+        has_ranks = ranks is not None and ranks.count > 1
+        if not (has_ranks or self._may_have_pending_call()):  # All layers may be frozen.
+            return
         pending = self._take_pending(decay)
-        if ranks and ranks.count > 1:
+        if ranks and has_ranks:
             pending = _pool_ranks(ranks.gather_tensors(pending.flatten()).view(ranks.count, 3, -1), decay)
-        weights = 1 - decay ** pending[2]
-        moments = pending[:2] / weights  # NaN for a layer that has not been called
-        is_valid, is_typical = self._judge_batch(moments)
-        weights *= is_typical
-        if is_decaying:
-            self.sums[:3] *= 1 - weights
-        self.sums += torch.stack([*(weights * moments), weights, pending[2], is_valid]).where(is_valid, 0)
-        shifted = torch.cat([moments[None], self.recent_moments[:-1]])
-        shifted[1] = moments.where(shifted[1].isnan(), shifted[1])  # A first batch counts twice, to confirm the second.
-        self.recent_moments = shifted.where(is_valid, self.recent_moments)
+        self._queued_batches.append((pending, decay, is_decaying))
+        if len(self._queued_batches) == _MAX_QUEUED_COUNT:
+            self._add_queued_batches()
+
+    @property
+    def sums(self) -> Tensor:
+        """Five rows: the weighted means and variances, the weights, and the counts of calls and of batches."""
+        self._add_queued_batches()
+        return self._sums
+
+    @property
+    def recent_moments(self) -> Tensor:
+        """The moments of each layer's last batches, newest first, including outliers."""
+        self._add_queued_batches()
+        return self._recent_moments
 
     @contextmanager
     def ignore_further_calls(self) -> Iterator[None]:
@@ -107,6 +118,29 @@ class BatchAverages:
         self.sums.copy_(sums)
         self.may_have_call[:] = True
 
+    def _add_queued_batches(self) -> None:
+        batches, self._queued_batches = self._queued_batches, []
+        for batch in batches:
+            self._add_moments(*batch)
+
+    def _add_moments(self, pending: Tensor, decay: float, is_decaying: bool) -> None:
+        weights = 1 - decay ** pending[2]
+        moments = pending[:2] / weights  # NaN for a layer that has not been called
+        is_valid, is_typical = self._judge_batch(moments)
+        weights *= is_typical
+        if is_decaying:
+            self._sums[:3] *= 1 - weights
+        self._sums += torch.stack([*(weights * moments), weights, pending[2], is_valid]).where(is_valid, 0)
+        shifted = torch.cat([moments[None], self._recent_moments[:-1]])
+        shifted[1] = moments.where(shifted[1].isnan(), shifted[1])  # A first batch counts twice, to confirm the second.
+        self._recent_moments = shifted.where(is_valid, self._recent_moments)
+
+    def _may_have_pending_call(self) -> bool:
+        pairs = zip(self._normalizers, self._count_versions, strict=True)
+        return any(
+            part.eager_batch_count or part.is_captured or part.batch_count._version != old for part, old in pairs
+        )
+
     def _take_pending(self, decay: float) -> Tensor:
         """Returns each channel's moving averages and its number of calls, and resets them."""
         normalizers = self._normalizers
@@ -134,7 +168,7 @@ class BatchAverages:
 
     def _judge_batch(self, moments: Tensor) -> tuple[Tensor, Tensor]:
         """Returns masks of the channels whose layer has finite moments, and whose layer's moments are no outlier."""
-        means, variances = self.recent_moments.unbind(1)
+        means, variances = self._recent_moments.unbind(1)
         ratios = (means - moments[0]).square_().add_(moments[1] + self._epsilons).div_(variances + self._epsilons)
         # Single channels are not judged, since a rare feature or a nearly dead channel is an outlier whenever it fires.
         bounds = ratios <= MAX_DEVIATION_FACTOR**2, ratios >= MAX_DEVIATION_FACTOR**-2

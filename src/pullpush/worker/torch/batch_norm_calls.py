@@ -37,6 +37,9 @@ _GLOBAL_HOOKS = (
     modules._global_backward_hooks,
 )
 
+_ONE = torch.ones((), dtype=torch.int64, device="cpu")
+"""Adding a Python number would convert it to a tensor in each call."""
+
 _operator_lock = threading.Lock()
 _script_handlers: dict[Tensor, Handler] = {}
 """The handlers by running mean, which is all that identifies a layer in a TorchScript call."""
@@ -150,8 +153,11 @@ def _call_layer(layer: Any, *arguments: Any, **keywords: Any) -> Any:
         return layer._call_impl(*arguments)
     layer._check_input_dim(*arguments)
     if (batch_count := layer._buffers.get("num_batches_tracked")) is not None:
-        batch_count.add_(1)
-    return vars(layer)[_ALIAS_ATTRIBUTE].handler(*arguments, layer.weight, layer.bias, layer.momentum != 0)
+        batch_count.add_(_ONE)
+    parameters = layer._parameters  # `Module.__getattr__` takes ten times as long.
+    is_registered = "weight" in parameters and "bias" in parameters
+    gain, bias = (parameters["weight"], parameters["bias"]) if is_registered else (layer.weight, layer.bias)
+    return vars(layer)[_ALIAS_ATTRIBUTE].handler(arguments[0], gain, bias, layer.momentum != 0)
 
 
 @cache
@@ -177,7 +183,8 @@ def _create_redirected_class(original: type[nn.Module]) -> type[nn.Module]:
         "__module__": original.__module__,
         "__jit_unused_properties__": ["running_mean"],
     }
-    if original.forward is _BatchNorm.forward:  # `Module.__call__` prefers this member; compilers do not read it.
+    if original.forward is _BatchNorm.forward and not (hasattr(original, "weight") or hasattr(original, "bias")):
+        # `Module.__call__` prefers this member; compilers do not read it.
         members["_compiled_call_impl"] = _call_layer
     return type(original.__name__, (original,), members)
 

@@ -165,7 +165,7 @@ class RedirectedLayers:
 
     def _move_rows(self, values: Doubles) -> Sequence[Tensor]:
         """Returns the rows of `values` on the first layer's device, with a single transfer."""
-        return torch.from_numpy(values).to(self.averages.sums, non_blocking=True).unbind()
+        return torch.from_numpy(values).to(self.averages.template, non_blocking=True).unbind()
 
     def _create_normalizers(self) -> list[Normalizer]:
         normalizers: list[Normalizer] = []

@@ -11,11 +11,22 @@ from torch import Tensor
 from pullpush.worker.torch.tensors import list_optimizer_parameters
 
 MAX_NORM_FACTOR = 10.0
+_MAX_JOINED_LENGTH = 4096
 _AVERAGING_RATE = 0.05
 _REPEATED_NORM_FACTOR = 2.0
 """A clipped step that follows another counts as this multiple of the average, so that the limit holds for a run of bad
 batches.
 """
+
+
+def _compute_norms(gradients: list[Tensor]) -> Tensor:
+    """Returns the norms of parts of `gradients`. Short vectors are joined, since each part costs an allocation."""
+    parts: list[Tensor] = []
+    vectors: list[Tensor] = []
+    for gradient in gradients:
+        is_short = gradient.dim() == 1 and gradient.numel() <= _MAX_JOINED_LENGTH and gradient.dtype is torch.float32
+        (vectors if is_short else parts).append(gradient)
+    return torch.stack(torch._foreach_norm([*parts, torch.cat(vectors)] if vectors else parts))
 
 
 class GradientClip:
@@ -39,7 +50,7 @@ class GradientClip:
         if not groups:
             return
         device = next(iter(groups))
-        norms = [torch.stack(torch._foreach_norm(group)).to(device, torch.float32) for group in groups.values()]
+        norms = [_compute_norms(group).to(device, torch.float32) for group in groups.values()]
         norm = torch.linalg.vector_norm(torch.cat(norms))
         # A scaler leaves the gradients scaled for a fused optimizer, which then also sees the steps that overflow.
         if (scale := getattr(self._optimizer, "grad_scale", None)) is not None:

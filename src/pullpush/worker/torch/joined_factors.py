@@ -1,5 +1,6 @@
 """Does the per-channel arithmetic of all BatchNorm layers at once. See journal/step-overhead.md."""
 
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
@@ -37,22 +38,36 @@ class ErrorSums(NamedTuple):
         return errors.addcmul_(self.bias_errors, shift.addcmul(input_scale, self.mean))
 
 
+class JoinedFactors:
+    """The memory for the factors of all layers. Passes reuse it, since creating a view costs as much as an operator."""
+
+    def __init__(self, template: Tensor, channel_counts: list[int]) -> None:
+        self.channel_counts = channel_counts
+        self.rows = Factors(*(torch.empty_like(template) for _ in Factors._fields))
+        self.layers = tuple(map(Factors, *(row.split_with_sizes(channel_counts) for row in self.rows)))
+        self.aligned_scales: dict[tuple[int, int], Tensor] = {}
+        """Views of `input_scale` that broadcast over an input, by the layer's index and the input's dimensions."""
+
+    @torch.no_grad()
+    def load_affine(self, coefficients: Sequence[Tensor], gains: Sequence[Tensor], biases: Sequence[Tensor]) -> None:
+        """Sets the factors to those of `Factors.from_affine`."""
+        factors = Factors.from_affine(coefficients, torch.cat(list(gains)), torch.cat(list(biases)))
+        torch._foreach_copy_(self.rows, factors)
+
+
 class JoinedPass:
     """The factors of one forward pass. Its autograd node refers to it, and it must not refer back."""
 
-    def __init__(self, coefficients: Sequence[Tensor], gains: Sequence[Tensor], biases: Sequence[Tensor]) -> None:
+    def __init__(self, coefficients: Sequence[Tensor], factors: JoinedFactors) -> None:
+        self.factors = factors
         self._coefficients = coefficients
-        self._channel_counts = [gain.numel() for gain in gains]
-        with torch.no_grad():
-            factors = Factors.from_affine(coefficients, torch.cat(list(gains)), torch.cat(list(biases)))
-        self.factors = list(map(Factors, *(row.split_with_sizes(self._channel_counts) for row in factors)))
-        self._sums: dict[int, dict[int, ErrorSums]] = defaultdict(dict)
+        self._sums: dict[int, dict[int, Sequence[Tensor]]] = defaultdict(dict)
         """By backward pass and layer index. A pass that needs no parameter's gradient leaves its entries here."""
 
-    def add_sums(self, layer_index: int, sums: ErrorSums) -> None:
+    def add_sums(self, layer_index: int, sums: Sequence[Tensor]) -> None:
         """Call in a layer's backward pass, in place of returning its parameters' gradients.
 
-        If that pass is differentiated, `sums.scale_errors` must be the gain's gradient already.
+        `sums` has the fields of `ErrorSums`. If the pass is differentiated, the first must be the gain's gradient.
         """
         self._sums[torch._C._current_graph_task_id()][layer_index] = sums
 
@@ -60,14 +75,14 @@ class JoinedPass:
         """Returns the gradients of the gains and then of the biases; None for a layer outside this backward pass."""
         sums = self._sums.pop(torch._C._current_graph_task_id(), {})
         if not sums:
-            return [None] * (2 * len(self.factors))
-        rows = [sums.get(index) or (factors.shift,) * 4 for index, factors in enumerate(self.factors)]
+            return [None] * (2 * len(self.factors.layers))
+        rows = [sums.get(index) or (factors.shift,) * 4 for index, factors in enumerate(self.factors.layers)]
         joined = ErrorSums(*map(torch.cat, zip(*rows, strict=True)))
         gain_errors = joined.scale_errors if torch.is_grad_enabled() else joined.compute_gain_errors(self._coefficients)
         return [
             part if index in sums else None
             for errors in (gain_errors, joined.bias_errors)
-            for index, part in enumerate(errors.split_with_sizes(self._channel_counts))
+            for index, part in enumerate(errors.split_with_sizes(self.factors.channel_counts))
         ]
 
 
@@ -85,6 +100,15 @@ class _ParameterErrors(torch.autograd.Function):
         return None, *context.joined.compute_parameter_errors()
 
 
+def bind_apply(function: type[torch.autograd.Function]) -> Callable[..., Tensor]:
+    """Returns `function.apply` without its Python code, which only prepares for the transforms of `torch.func`."""
+    apply: Callable[..., Tensor] = vars(torch._C._FunctionBase)["apply"].__get__(None, function)
+    return apply
+
+
+_apply_parameter_errors = bind_apply(_ParameterErrors)
+
+
 class LayerJoin:
     """Layers whose gains and biases have the device and the dtype of `coefficients`.
 
@@ -99,6 +123,8 @@ class LayerJoin:
         self._versions: dict[int, tuple[int, ...]] = {}
         """The parameters' versions for each layer that has not been called in this pass."""
         self._pass: tuple[JoinedPass, Tensor]
+        self._unused_factors: list[JoinedFactors] = []
+        """The factors of passes that no autograd graph refers to any longer."""
 
     def end_pass(self) -> None:
         """Call after a batch or a step, and after assigning to `coefficients`."""
@@ -110,9 +136,12 @@ class LayerJoin:
         """Returns the pass for one call of a layer, and the tensor through which the layer reaches its parameters."""
         gains, biases = self._gains, self._biases
         if self._versions.pop(layer_index, None) != _get_versions(gains[layer_index], biases[layer_index]):
-            joined = JoinedPass(self.coefficients, gains, biases)
-            apply: Callable[..., Tensor] = _ParameterErrors.apply
-            self._pass = joined, apply(joined, *gains, *biases)
+            if not self._unused_factors:
+                self._unused_factors.append(JoinedFactors(self.coefficients[0], [gain.numel() for gain in gains]))
+            joined = JoinedPass(self.coefficients, self._unused_factors.pop())
+            weakref.finalize(joined, self._unused_factors.append, joined.factors)
+            joined.factors.load_affine(self.coefficients, gains, biases)
+            self._pass = joined, _apply_parameter_errors(joined, *gains, *biases)
             self._versions = dict(enumerate(map(_get_versions, gains, biases)))
             del self._versions[layer_index]
         return self._pass

@@ -1,18 +1,18 @@
 """One BatchNorm layer's computation in training mode, with the coefficients of `FleetStatistics`."""
 
-from collections.abc import Callable
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
 from pullpush.worker.torch.hidden_channels import find_hidden_channels
-from pullpush.worker.torch.joined_factors import ErrorSums, Factors, JoinedPass, LayerJoin
+from pullpush.worker.torch.joined_factors import ErrorSums, Factors, JoinedPass, LayerJoin, bind_apply
 
 _MAX_CACHED_VALUE_COUNT = 2**15
 """On a CPU, an extra pass over an input with more values costs more than the four operators that it saves."""
 _is_transforming = torch._C._are_functorch_transforms_active
-_backpropagate = torch.ops.aten.native_batch_norm_backward.default
+_backpropagate = torch.ops.aten.native_batch_norm_backward.default._op
+_ALL_GRADIENTS = True, True, True
 
 
 class Normalizer:
@@ -90,7 +90,7 @@ class Normalizer:
         bias = self._zeros if bias is None else bias
         # Under compilation, changing an attribute would cause a recompilation.
         is_compiling = torch.compiler.is_compiling()
-        counts = inputs.numel() // self._channel_count, inputs.shape[0]
+        counts = inputs.numel() // self._channel_count, inputs.size(0)
         if is_measured:
             if is_compiling or counts[0] > self._largest_counts[0] or counts[1] > self._largest_counts[1]:
                 self._record_counts(*counts)
@@ -158,10 +158,16 @@ class _Normalization(torch.autograd.Function):
     @staticmethod
     def forward(context: Any, inputs: Tensor, gain: Tensor, bias: Tensor, source: _Source) -> Tensor:
         normalizer, joined, index, averages = source
-        factors = joined.factors[index] if joined else Factors.from_affine(normalizer.coefficients, gain, bias)
-        batch_scale, input_scale, shift = factors
-        aligned_scale = _align_channels(input_scale, inputs)
-        context.source = normalizer, joined, index, batch_scale, aligned_scale
+        if joined:
+            batch_scale, input_scale, shift = joined.factors.layers[index]
+            aligned_scales, key = joined.factors.aligned_scales, (index, inputs.dim())
+            if (aligned_scale := aligned_scales.get(key)) is None:
+                aligned_scale = aligned_scales[key] = _align_channels(input_scale, inputs)
+            context.save_for_backward(inputs)
+        else:
+            batch_scale, input_scale, shift = Factors.from_affine(normalizer.coefficients, gain, bias)
+            aligned_scale = _align_channels(input_scale, inputs)
+            context.save_for_backward(inputs, gain)
         rate, epsilon = normalizer.averaging_rate, normalizer.epsilon
         if inputs.is_cpu and inputs.numel() > _MAX_CACHED_VALUE_COUNT:
             mean, variance = torch.batch_norm_update_stats(inputs, *averages, rate)
@@ -173,36 +179,35 @@ class _Normalization(torch.autograd.Function):
                 inputs, batch_scale, shift, *averages, True, rate, epsilon
             )
             outputs.addcmul_(inputs, aligned_scale)
-        context.save_for_backward(inputs, gain, mean, inverse_deviation)
+        context.source = normalizer, joined, index, batch_scale, aligned_scale, mean, inverse_deviation
         return outputs
 
     @staticmethod
     def backward(context: Any, errors: Tensor) -> tuple[Tensor, Tensor | None, Tensor | None, None]:
-        inputs, gain, mean, inverse_deviation = context.saved_tensors
-        normalizer, joined, index, batch_scale, aligned_scale = context.source
+        inputs, *gains = context.saved_tensors
+        normalizer, joined, index, batch_scale, aligned_scale, mean, inverse_deviation = context.source
         coefficients = normalizer.coefficients
         if is_differentiated := torch.is_grad_enabled():
-            gain = normalizer.own_affine[0] if joined else gain
+            gain = normalizer.own_affine[0] if joined else gains[0]
             batch_scale, aligned_scale = gain * coefficients[0], _align_channels(gain * coefficients[1], inputs)
         input_errors, scale_errors, bias_errors = _backpropagate(
-            errors, inputs, batch_scale, None, None, mean, inverse_deviation, True, normalizer.epsilon, [True] * 3
+            errors, inputs, batch_scale, None, None, mean, inverse_deviation, True, normalizer.epsilon, _ALL_GRADIENTS
         )
         input_errors.addcmul_(errors, aligned_scale)
-        sums = ErrorSums(scale_errors, bias_errors, mean, inverse_deviation)
         if is_differentiated:  # A second derivative must not treat the batch's statistics as constants.
             products = (errors * inputs).sum([0, *range(2, inputs.dim())])
             gain_errors = scale_errors * coefficients[0] + products * coefficients[1] + bias_errors * coefficients[2]
             if not joined:
                 return input_errors, gain_errors, bias_errors, None
-            sums = sums._replace(scale_errors=gain_errors)
+            scale_errors = gain_errors
         elif not joined:
+            sums = ErrorSums(scale_errors, bias_errors, mean, inverse_deviation)
             return input_errors, sums.compute_gain_errors(coefficients), bias_errors, None
-        joined.add_sums(index, sums)
+        joined.add_sums(index, (scale_errors, bias_errors, mean, inverse_deviation))
         return input_errors, None, None, None
 
 
-# Bypasses `Function.apply`, whose Python code only prepares for the transforms of `torch.func`.
-_apply_normalization: Callable[..., Tensor] = vars(torch._C._FunctionBase)["apply"].__get__(None, _Normalization)
+_apply_normalization = bind_apply(_Normalization)
 
 
 def _align_channels(values: Tensor, inputs: Tensor) -> Tensor:

@@ -273,7 +273,8 @@ class Preconditioner:
                         gradient += (gradient.flatten(1) @ basis.directions @ basis.changes).view(gradient.shape)
                         continue
                     rows = gradient.flatten(1)
-                    rows.addmm_(rows.mm(basis.directions).to(rows.dtype), basis.changes)  # Autocast may be on.
+                    products = rows.mm(basis.directions)  # Autocast may be on.
+                    rows.addmm_(products if products.dtype is rows.dtype else products.to(rows.dtype), basis.changes)
 
     def _record_spectrum(
         self, index: int, layer: nn.Linear | nn.Conv2d, arguments: tuple[Any, ...], options: dict[str, Any]
