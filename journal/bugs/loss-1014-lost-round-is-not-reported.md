@@ -6,9 +6,40 @@
 
 **Fix.** Each pass checks every aggregate's size, and rereads as many earlier rounds as it adds, the least recently read first. With `--keep-rounds`, the last pass rereads all, and a round that was kept for an audit is reread just before its deletion.
 A damaged round that the replicas still have is copied again. A lost one stops all deletion, is logged, and gives exit code 5 once the other rounds are copied. Exiting at once would leave the rest of the night without a backup.
-`wait` and `verify` check the names and sizes of the deleted rounds. Snapshots need no such check, since replay rebuilds them. If the archive cannot be opened from that host, they log it: that is also what a path on another host, or missing credentials, look like.
-A follower reads each round once more, and with `--keep-rounds` twice more (computed). `wait` does not read the contents, which would take a night's 73 GB; the follower and `verify` do.
+At first, `wait` and `verify` checked only the names and sizes of the deleted rounds. Snapshots need no such check, since replay rebuilds them. If the archive could not be opened from that host, they logged it: that is also what a path on another host, or missing credentials, look like.
+A follower reads each round once more, and with `--keep-rounds` twice more (computed).
 
 **Tests.** `test_follower_copies_the_later_rounds_and_reports_a_lost_one` in `tests/inspection/test_archive_destination.py`.
 
-**Remainder.** A test of the fix deleted the whole `rounds` directory, which `wait` took for an archive that this host cannot read. An archive with an index now counts as readable. `wait` still reads no content, since that would download the whole run after the servers have deleted their copies; `archive` and `verify` find a changed byte.
+A test of that fix deleted the whole `rounds` directory, which `wait` took for an archive that this host cannot read. An archive with an index now counts as readable.
+
+## `wait` still succeeded over a damaged or missing archive
+
+The first fix kept two exceptions for their cost: a changed byte, and an archive that cannot be opened. In both, exit code 0 told the operator that every round is safe, which `wait` had not checked.
+
+| Option | Verdict |
+|---|---|
+| Compare the checksums that an object store lists | A directory has none, and an ETag is what was uploaded, not what the disk holds now. |
+| Trust the follower's last pass | A single `archive` has none, and damage can follow it. |
+| Store the archive's host name, to tell a missing archive from one on another host | It changes what replicas store, and the other host's archive is still unchecked. |
+| **Read and hash each deleted aggregate, and fail if the archive cannot be read** | Chosen. |
+
+**Cost.** After `--keep-rounds`, `wait` and `check_copies` read the deleted aggregates once: up to 73 GB for a night, or ten minutes at 1 Gbit/s (computed). The model and the summary are written before. On a host that cannot read the archive, they now fail and name the remedy. `verify` reads nothing twice.
+
+**Test.** `test_wait_fails_unless_it_has_read_the_only_copy` in `tests/inspection/test_archive_destination.py`.
+
+## A URL that another run takes during a pass
+
+A pass checked its destination at its start and its end, so it could write into another run's archive for hours in between. Now every upload first reads the record of round 0, or the index while that record is missing. That is one more request per file, and a third operation on the ordered path of a round.
+
+**Open.** An upload that has passed its check can still land after the other run has taken the URL. That needs the URL to be emptied and refilled, or two first copies to begin, within one request.
+
+| Option | Why it is no fix |
+|---|---|
+| `If-None-Match` or `If-Match` on each upload | A precondition names only the object itself. It cannot stop a record that the other archive does not have yet, and fsspec offers no `If-Match`. |
+| A lease object | A paused process resumes its upload after the lease has expired, and the store checks no fencing token. |
+| A prefix per run under the URL | It would be exact, but it changes the released layout, in which a URL is a copy of a directory. |
+
+Readers detect such a record, since it does not descend from the index's round.
+
+**Test.** `test_pass_stops_writing_once_another_run_has_taken_its_url` in `tests/cli/test_remote_faults.py`. Its last case is expected to fail.

@@ -12,10 +12,11 @@ import fsspec
 import pytest
 import s3fs
 
-from pullpush import Client, ConfigError, UnavailableError
+from pullpush import Client, ConfigError, IntegrityError, UnavailableError
 from pullpush.client import archiver
 from pullpush.storage import remote_files
-from pullpush.storage.remote_files import download_model, parse_location
+from pullpush.storage.remote_files import RemoteLocation, download_model, parse_location
+from pullpush.storage.remote_store import RemoteStore
 from tests.inspection.commands import read_json, run_command
 from tests.inspection.test_archive_destination import run_after_passes
 from tests.inspection.test_retention import start_run, train_rounds
@@ -192,6 +193,47 @@ def test_follower_does_not_write_to_another_archive_at_its_url(storage, tmp_path
         train_rounds(cluster, 7)
         run_after_passes(monkeypatch, replace_archive)
         client.archive(URL, follow=True)
+    assert storage.objects == expected_objects
+
+
+@pytest.mark.parametrize(
+    "replaced_after",
+    [
+        "archive.json",
+        "00000000.record",
+        "00000006.record",
+        pytest.param(
+            "the last check",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="LOSS-1014: no precondition of a PUT names another object"
+            ),
+        ),
+    ],
+)
+def test_pass_stops_writing_once_another_run_has_taken_its_url(storage, tmp_path, monkeypatch, replaced_after):
+    """LOSS-1014"""
+    with start_run(tmp_path / "run") as (cluster, client):
+        train_rounds(cluster, 2)
+        client.archive(URL)
+    expected_objects, storage.objects = storage.objects, {}
+    upload_file, write_file, lock = RemoteStore._upload_file, RemoteLocation.write_file, threading.Lock()
+
+    def upload_and_replace(store, content, name):
+        with lock:
+            upload_file(store, content, name)
+            if name.endswith(replaced_after):
+                storage.objects = expected_objects.copy()
+
+    def replace_and_write(location, content, name):
+        if name.endswith("00000006.record"):
+            storage.objects = expected_objects.copy()
+        write_file(location, content, name)
+
+    monkeypatch.setattr(RemoteStore, "_upload_file", upload_and_replace)
+    if replaced_after == "the last check":
+        monkeypatch.setattr(RemoteLocation, "write_file", replace_and_write)
+    with pytest.raises((ConfigError, IntegrityError), match="another"):
+        run_command("archive", STORED_RUN, URL)
     assert storage.objects == expected_objects
 
 

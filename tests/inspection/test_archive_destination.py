@@ -137,14 +137,22 @@ def test_follower_copies_the_later_rounds_and_reports_a_lost_one(tmp_path, monke
             client.wait_for_copies()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-1014: `wait` reads no archived content")
-def test_wait_reports_a_changed_byte_in_the_only_copy(tmp_path):
+def test_wait_fails_unless_it_has_read_the_only_copy(archive, tmp_path):
+    """LOSS-1014"""
+    copy = tmp_path / "copy"
     with start_run(tmp_path / "run") as (cluster, client):
         train_rounds(cluster, 14)
-        client.archive(tmp_path / "copy", keep_rounds=1)
+        client.archive(copy, keep_rounds=1)
         wait_for_payloads(cluster, [0, *range(8, 15)])
-        flip_bit(find_aggregate(tmp_path / "copy", 2))
-        with pytest.raises(IntegrityError):
+        client.wait_for_copies()
+        flip_bit(find_aggregate(copy, 2))
+        with pytest.raises(IntegrityError, match="has lost the only copy of round 2;"):
+            client.wait_for_copies()
+        shutil.rmtree(copy)
+        with pytest.raises(ConfigError, match=r"only copy of rounds 1 to 7 .* cannot read \(it holds no round"):
+            client.wait_for_copies()
+        shutil.copytree(archive, copy)
+        with pytest.raises(ConfigError, match=r"cannot read \(it holds another run"):
             client.wait_for_copies()
 
 

@@ -80,7 +80,8 @@ def test_every_reader_takes_deleted_rounds_from_the_archive_or_names_it(tmp_path
         train_rounds(cluster, 6)
         assert len(run_command("log", run).splitlines()) == 20
         run_command("export", run, "--output", tmp_path / "model.safetensors")
-        client.check_copies()
+        with pytest.raises(ConfigError, match=f"is in the archive {archive}, which this host cannot read"):
+            client.check_copies()
         wait_for_payloads(cluster, [0, *range(8, 21)])
     moved.rename(archive)
     assert read_json("verify", run)["is_final"]  # From the stopped replicas' directories.

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Self
 
 from pullpush.client.archiver import Archiver, open_destination
-from pullpush.client.copies import check_copies
+from pullpush.client.copies import check_archived_rounds, check_replica_copies
 from pullpush.client.evaluations import publish_evaluation_lines, read_evaluation_lines
 from pullpush.client.local_copy import (
     check_stored_records,
@@ -248,26 +248,31 @@ class Client:
             check_archived_cluster_file(self._reader.stores[0])
             check_archived_evaluations(self._reader.stores[0])
         else:
-            self.check_copies()
+            retention = check_replica_copies(reader, slicing)
+            check_archived_rounds(reader, slicing, retention, read_content=not reader.deleted.used_archive)
 
     def check_copies(self) -> None:
         """Waits until a majority of the replicas stores every round. A new replica votes before it has them all.
 
-        Raises UnavailableError after `timeout_seconds`, and IntegrityError at once if some round is on no replica,
-        or was deleted from the replicas and is missing or truncated in their archive.
+        Raises UnavailableError after `timeout_seconds`, and IntegrityError at once if some round is on no replica.
+        It reads the rounds that the replicas have deleted from their archive, and raises if that fails.
         """
         if self.config:
-            check_copies(self._reader, self._models.get_state().slicing)
+            slicing = self._models.get_state().slicing
+            check_archived_rounds(self._reader, slicing, check_replica_copies(self._reader, slicing), read_content=True)
 
     def wait_for_copies(self, poll: Callable[[], object] = lambda: None) -> None:
-        """Repeats `check_copies` until it passes. After each failure, logs the cause and calls `poll`."""
-        while True:
+        """Like `check_copies`, but after each timeout of the replicas it logs the cause, calls `poll` and goes on."""
+        while self.config:
             try:
-                return self.check_copies()
+                slicing = self._models.get_state().slicing
+                retention = check_replica_copies(self._reader, slicing)
             except UnavailableError as error:
                 if isinstance(error, IntegrityError) or self._reader.is_reading_directories:
                     raise
                 _logger.warning("Waiting, since %s", error)
+            else:
+                return check_archived_rounds(self._reader, slicing, retention, read_content=True)
             poll()
 
     def archive(

@@ -11,6 +11,7 @@ from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.retention import Retention
 from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds
+from pullpush.storage.archive_writer import find_damaged_rounds
 from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.retention import merge_retentions, open_archive, read_retention
 from pullpush.storage.sources import NoIntactCopyError
@@ -21,8 +22,8 @@ if TYPE_CHECKING:  # The module loads Numba, which reading records does not need
 _logger = logging.getLogger(__name__)
 
 
-def check_copies(reader: RunReader, slicing: Slicing) -> None:
-    """Implements `Client.check_copies`."""
+def check_replica_copies(reader: RunReader, slicing: Slicing) -> Retention:
+    """Raises unless a majority stores every round that was not deleted. Returns the deleted rounds' retention."""
     head, _ = reader.find_last_committed()
     if reader.is_reading_directories:
         assert reader.config is not None
@@ -40,7 +41,7 @@ def check_copies(reader: RunReader, slicing: Slicing) -> None:
                 f"only a minority of the replicas' directories has {describe_rounds(rounds)}; start the servers, "
                 "which then copy the files, or use `pullpush archive`"
             )
-        return _check_archived_rounds(reader, slicing, retention)
+        return retention
 
     async def check_replicas() -> Retention:
         view = await reader.replicas.read_view()
@@ -51,14 +52,18 @@ def check_copies(reader: RunReader, slicing: Slicing) -> None:
             raise UnavailableError(f"no majority of the replicas is up to date: {view.describe_unready()}")
         return merge_retentions(status.retention for status in view.valid.values())
 
-    _check_archived_rounds(reader, slicing, reader.run_read(lambda _: check_replicas(), refresh=False))
+    return reader.run_read(lambda _: check_replicas(), refresh=False)
 
 
-def _check_archived_rounds(reader: RunReader, slicing: Slicing, retention: Retention) -> None:
-    """Raises IntegrityError if the archive lacks a deleted round. Only logs an archive that this host cannot read."""
+def check_archived_rounds(reader: RunReader, slicing: Slicing, retention: Retention, *, read_content: bool) -> None:
+    """Raises IntegrityError if the archive lacks a deleted round, and the cause if this host cannot read the archive.
+
+    Without `read_content`, it checks only the names and sizes of the aggregates. Replay rebuilds a lost snapshot.
+    """
     if not (rounds := retention.list_rounds()):
         return
-    commits, (first_record,) = reader.get_commits(max(rounds)), reader.get_records(0, 0)
+    all_commits, (first_record,) = reader.get_commits(max(rounds)), reader.get_records(0, 0)
+    commits = [all_commits[number] for number in sorted(rounds)]
     try:
         with contextlib.ExitStack() as stack:
             store = open_archive(retention.archive)
@@ -66,10 +71,15 @@ def _check_archived_rounds(reader: RunReader, slicing: Slicing, retention: Reten
                 stack.callback(store.close)
             if store.find_record(0) not in (None, first_record):
                 raise ConfigError("it holds another run")
-            lost_rounds = store.find_truncated_rounds(slicing, [commits[number] for number in rounds])
+            lost_rounds = store.find_truncated_rounds(slicing, commits)
+            if read_content and not lost_rounds:
+                _logger.info("Reading %s from the archive %s", describe_rounds(rounds), retention.archive)
+                lost_rounds = find_damaged_rounds(store, slicing, commits)
     except (ConfigError, UnavailableError, OSError) as error:
-        _logger.warning("The archive %s, which has the deleted rounds, is not checked: %s", retention.archive, error)
-        return
+        raise (UnavailableError if isinstance(error, UnavailableError) else ConfigError)(
+            f"the only copy of {describe_rounds(rounds)} is in the archive {retention.archive}, which this host cannot "
+            f"read ({error}); repeat this command where that archive is readable, or run `pullpush verify` on it"
+        ) from None
     if lost_rounds:
         raise IntegrityError(
             f"the archive {retention.archive} has lost the only copy of {describe_rounds(lost_rounds)}; restore the "

@@ -121,6 +121,7 @@ class ArchiveWriter:
         """
         store, records, copied_count = self._store, content.records, len(self._reread_queue)
         _check_destination(store, destination, records, copied_count)
+        store.set_owner(records[0])
         store.create()
         index = self._write_small_files(content, destination)
         new_rounds = range(copied_count, len(records))
@@ -130,7 +131,7 @@ class ArchiveWriter:
             rounds |= store.find_missing_rounds(content.slicing, copied_count - 1)
             rounds |= store.find_truncated_rounds(content.slicing, [record.commit for record in records[:copied_count]])
         self._copy_rounds(content.slicing, [records[number] for number in sorted(rounds)])
-        _check_records(store, records[:1])  # A URL has no lock, and a pass can take hours.
+        _check_records(store, records[:1])  # The index may be unchanged, and then no write checks the owner.
         write_index(store, index)
         self._reread_queue.rotate(-reread_count)
         self._reread_queue.extend(new_rounds)
@@ -186,8 +187,7 @@ class ArchiveWriter:
         async def read_aggregate(commit: Commit, source: Source) -> list[Bytes]:
             return await source.read_aggregate(slicing, commit)
 
-        aggregate_size = sum(map(slicing.get_aggregate_size, slicing.indices))
-        window = min(max(_WINDOW_BYTES // aggregate_size, 1), THREAD_COUNT)
+        window = _compute_window(slicing)
         pending = deque[Future[None]]()
         losses: dict[int, ConfigError | IntegrityError] = {}
 
@@ -228,6 +228,25 @@ class ArchiveWriter:
             if commit.round == 0:
                 raise
             return self._replay_round(commit.round).get_snapshot_part(commit.round, index)
+
+
+def _compute_window(slicing: Slicing) -> int:
+    """Returns the number of rounds that are checked or written concurrently."""
+    aggregate_size = sum(map(slicing.get_aggregate_size, slicing.indices))
+    return min(max(_WINDOW_BYTES // aggregate_size, 1), THREAD_COUNT)
+
+
+def find_damaged_rounds(store: Store, slicing: Slicing, commits: Sequence[Commit]) -> set[int]:
+    """Reads the aggregates of `commits`, and returns the rounds whose aggregate does not match its hashes."""
+
+    def is_damaged(commit: Commit) -> bool:
+        with contextlib.suppress(IntegrityError):
+            store.read_whole_aggregate(slicing, commit)
+            return False
+        return True
+
+    with ThreadPoolExecutor(_compute_window(slicing)) as pool:
+        return {commit.round for commit in itertools.compress(commits, pool.map(is_damaged, commits))}
 
 
 def is_round_intact(store: Store, slicing: Slicing, record: Record) -> bool:

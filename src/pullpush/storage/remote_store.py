@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import fnmatch
 import tempfile
 from collections.abc import Iterable, Mapping, Sequence
@@ -39,6 +40,7 @@ class RemoteStore(Store):
         self.location = str(remote)
         self.rounds_directory.mkdir()
         self._published: dict[str, bytes] = {}
+        self._owner: Record | None = None
         self._round_sizes: dict[str, int | None] = {}
         """The sizes of the rounds' files in the last listing, and of those that were written since."""
         try:
@@ -49,6 +51,28 @@ class RemoteStore(Store):
         except BaseException:
             self.close()
             raise
+
+    def set_owner(self, first_record: Record) -> None:
+        self._owner = first_record
+
+    def _check_owner(self) -> None:
+        """Raises ConfigError if another run has taken the URL, and UnavailableError if one may have.
+
+        Until the record of round 0 is written, only the index identifies the run.
+        """
+        record = None
+        with contextlib.suppress(UnavailableError):  # Another thread may be writing that record.
+            record = self._owner and self.find_record(0)
+        if record == self._owner:
+            return
+        if record:
+            raise ConfigError(f"{self.location} now holds another run: round 0 differs; give each run its own URL")
+        if self._remote.read_file(INDEX_FILE_NAME, 0) != self._published.get(INDEX_FILE_NAME):
+            raise UnavailableError(f"{self.location}/{INDEX_FILE_NAME} was replaced or deleted during the copy")
+
+    def _upload_file(self, content: bytes, name: str) -> None:
+        self._check_owner()  # A URL has no lock, and a pass can take hours.
+        self._remote.write_file(content, name)
 
     def refresh_files(self) -> None:
         self._download_files(self._remote.list_sizes())
@@ -71,7 +95,7 @@ class RemoteStore(Store):
     def publish_files(self) -> None:
         for path in sorted(filter(Path.is_file, self.directory.iterdir())):
             if (content := path.read_bytes()) != self._published.get(path.name):
-                self._remote.write_file(content, path.name)
+                self._upload_file(content, path.name)
                 self._published[path.name] = content
 
     def list_round_files(self) -> list[str]:
@@ -94,7 +118,7 @@ class RemoteStore(Store):
 
     def _write_file(self, path: Path, pieces: Sequence[Bytes | bytes]) -> None:
         content = b"".join(np.frombuffer(piece, np.uint8).data for piece in pieces)
-        self._remote.write_file(content, path.relative_to(self.directory).as_posix())
+        self._upload_file(content, path.relative_to(self.directory).as_posix())
         self._round_sizes[path.name] = len(content)
 
     def read_records(self, rounds: Iterable[int]) -> list[Record]:

@@ -56,6 +56,9 @@ class Store:
     def publish_files(self) -> None:
         """Uploads the files that other code wrote to `directory`. Does nothing for a local store."""
 
+    def set_owner(self, first_record: Record) -> None:
+        """Makes later writes fail unless the store holds the run of `first_record`. A local store is pinned instead."""
+
     def refresh_files(self) -> None:
         """Downloads the files of `directory` again. Does nothing for a local store."""
 
