@@ -18,4 +18,7 @@ considered and not built:
 The kernel cannot tell a worker that opens `replica-0.pem` from a restarted replica that does: both have the same user, groups and namespaces.
 A boundary needs a user or a container per worker, which takes privileges that the launcher does not have.
 
+**Why no sandbox is a fix.** `run` promises to run an ordinary training script unchanged. Such a script may write anywhere that its user may: beside its own source, to the caches of torch and Numba, which hold machine code, and to the home directory.
+The user, or the launcher when it restarts a server, later executes files from those places outside any sandbox, with access to the keys and the rounds. A sandbox that permits those writes therefore gives a hostile script that access at the next execution. One that forbids them must be told which writes the script needs, which only the operator knows, and a second user or a container states exactly that.
+
 **Test.** `test_worker_of_a_local_run_cannot_read_*` in `tests/cli/test_launcher_faults.py` is the expected failure.

@@ -23,6 +23,7 @@ A test from outside showed it in 2 of 2 runs: a second machine revokes a host wh
 | Refuse `resume` until the operator lists the revoked hosts | Every `resume` would need that list, since it is only used when a write may be missing, and the operator of the first machine does not know it either. |
 
 **No process can tell these two histories apart.** In the first, the second machine runs `revoke`, which a and b store. In the second, it runs nothing. Then a is lost and b is emptied. The disks of b and c and the first machine's directory are equal in both, so `resume` does the same in both, and in the second it must admit the host.
+The workers do not change that. A revocation that the servers sign could be stored by honest workers and presented after `resume`, and a hostile one could not forge it. But `revoke` must work while no worker is connected, as in a pause, and then their disks are equal in both histories too. That design would narrow the bug at the cost of a signed format and a file on every worker, and was not built.
 An operator who knows the fact can state it: `resume` restores the `[[revoked]]` entries of its cluster file. It now sends them only after its own checks, so a refused `resume` revokes nothing.
 
 `test_resume_keeps_a_revocation_from_another_machine` in `tests/faults/test_leader_state.py` is the expected failure.
