@@ -17,6 +17,9 @@ The old machine sees the same in two histories: host b is down, or host b commit
 
 **Cost.** While one host has most replicas and the others are down, no round commits, and now `get_head` and `export` without `--round` fail too. Reads by round number still work, and wait up to 2 s for a silent host. Other layouts are unaffected.
 
-**Limit.** Such a machine's leader still serves its outdated membership, and its round to a worker, which cannot commit there. Refusing those would block the edit that removes a lost second host.
+**The membership.** At first, such a machine's leader still served its outdated membership, because refusing every read would block the edit that removes a lost second host. The two uses now have two routes. `get_membership`, and a change that changes nothing, need a reply from a second host, like the head. The base of a change or a revocation needs none, since the write that follows needs that host or removes it.
+That costs those reads one more round trip, and they fail while the second host is down, in these layouts only.
+
+**Limit.** Such a leader still gives its round to a worker, which cannot commit there. Refusing the worker would make `status` report missing workers in place of the missing replica.
 
 **Test.** `test_host_with_most_replicas_does_not_name_the_head_alone` in `tests/cli/test_majority_host.py`.

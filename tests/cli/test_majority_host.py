@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from pullpush import Client, UnavailableError, save_model
+from pullpush.client.membership import read_provisional_membership
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.roster import Spare
@@ -83,7 +84,9 @@ def test_change_and_revocation_wait_for_the_other_host(cluster):
         future = pool.submit(client.revoke, "spare")
         wait_until(lambda: is_revoked_on("replica-0") and is_revoked_on("replica-2"))
         with Client(cluster.config.path, timeout_seconds=180) as other:
-            served, was_confirmed = other.get_membership(), future.done()
+            transport = other._reader.get_transport()
+            served = other._reader.run_read(lambda _: read_provisional_membership(transport), refresh=False)
+            was_confirmed = future.done()
         cluster.processes["replica-1"].start()
         future.result()
         assert (served, was_confirmed) == (first, False)
@@ -110,8 +113,12 @@ def test_host_with_most_replicas_does_not_name_the_head_alone(cluster):
         assert client.find_last_committed() == (head, False)
         assert client.get_records(1, 1) == [head]
         assert client.get_status().head is None
-    with Client(cluster.config.path, timeout_seconds=1) as client, pytest.raises(UnavailableError):
-        client.get_head()
+    with Client(cluster.config.path, timeout_seconds=1) as client:
+        for read in (client.get_head, client.get_membership, lambda: client.change_membership(lambda old: old)):
+            with pytest.raises(UnavailableError):
+                read()
     remove_disk(cluster, "replica-1")
     cluster.processes["replica-1"].start()
     assert read_head(cluster) == head
+    with Client(cluster.config.path, timeout_seconds=60) as client:
+        assert client.get_membership().servers == head.membership.servers

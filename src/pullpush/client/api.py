@@ -18,7 +18,7 @@ from pullpush.client.local_copy import (
     find_last_majority_round,
     list_local_stores,
 )
-from pullpush.client.membership import change_membership, read_membership
+from pullpush.client.membership import change_membership, read_membership, read_provisional_membership
 from pullpush.client.model_loader import ModelLoader
 from pullpush.client.operations import call_leader, resume_replicas
 from pullpush.client.reader import RunReader
@@ -398,7 +398,8 @@ class Client:
         unknown or fewer workers than the quorum would remain.
         """
         transport = self._reader.get_transport()
-        roster = roster_changes.get_roster(self.get_membership())
+        membership = self._reader.run_read(lambda _: read_provisional_membership(transport), refresh=False)
+        roster = roster_changes.get_roster(membership)
         try:
             # A retry names the same hosts, even if a spare has taken over their indices meanwhile.
             hosts = roster_changes.resolve_hosts(roster, _convert_targets(targets))

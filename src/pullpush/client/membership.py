@@ -22,6 +22,11 @@ async def read_membership(transport: Transport) -> Membership:
     return await call_leader(transport, routes.MEMBERSHIP, None, CHANGE_TIMEOUT_SECONDS)
 
 
+async def read_provisional_membership(transport: Transport) -> Membership:
+    """Returns the membership on which to base a write. It works while a second replica host is down."""
+    return await call_leader(transport, routes.PROVISIONAL_MEMBERSHIP, None, CHANGE_TIMEOUT_SECONDS)
+
+
 async def swap_membership(transport: Transport, change: MembershipChange) -> Membership:
     """Commits `change` and returns the new membership. Raises RefusedError("outdated") if the version has changed."""
     membership = await call_leader(transport, routes.CHANGE_MEMBERSHIP, change, CHANGE_TIMEOUT_SECONDS)
@@ -32,7 +37,7 @@ async def swap_membership(transport: Transport, change: MembershipChange) -> Mem
 async def change_membership(transport: Transport, change: Callable[[Membership], Membership]) -> Membership:
     """Commits `change(membership)`, and computes it again whenever another change came first."""
     while True:
-        membership = await read_membership(transport)
+        membership = await read_provisional_membership(transport)
         try:
             return await swap_membership(transport, MembershipChange(membership.version, change(membership)))
         except RefusedError as error:

@@ -118,6 +118,8 @@ host, as under `pullpush run`."""
 REVOKE = MessageRoute[set[str], bool]("revoke", _OPERATOR)
 RETRY = MessageRoute[None, bool]("retry", _OPERATOR)
 MEMBERSHIP = MessageRoute[None, Membership]("membership", _OPERATOR)
+PROVISIONAL_MEMBERSHIP = MessageRoute[None, Membership]("provisional-membership", _OPERATOR)
+"""The base of a write. Unlike MEMBERSHIP it needs no second host, so it can be outdated on a replaced machine."""
 CHANGE_MEMBERSHIP = MessageRoute[MembershipChange, Membership]("change-membership", _OPERATOR)
 """A compare-and-swap on the membership's version."""
 SUBMIT_FILE = MessageRoute[list[FileVersion], Membership]("submit-file", (*_OPERATOR, *_COORDINATOR))

@@ -69,6 +69,7 @@ class MembershipRequests:
         """An edit that leaves all replicas on one host, and that has arrived during the current recovery."""
         self._host_removal_changed = Signal()
         service.add_message_route(routes.MEMBERSHIP, self._handle_read)
+        service.add_message_route(routes.PROVISIONAL_MEMBERSHIP, self._handle_provisional_read)
         service.add_message_route(routes.CHANGE_MEMBERSHIP, self._handle_change)
         service.add_message_route(routes.SUBMIT_FILE, self._handle_file)
 
@@ -215,6 +216,26 @@ class MembershipRequests:
         self._problem = problem, time.monotonic()
 
     async def _handle_read(self, call: Call, _: None) -> Membership:
+        membership = await self._handle_provisional_read(call, None)
+        await self._confirm_second_host()
+        return membership
+
+    async def _confirm_second_host(self) -> None:
+        """Raises UnavailableError if only the host with most replicas confirms the term, as a replaced one would."""
+        term = self._get_leader().term
+        if not (quorum := term.get_write_quorum()).hosts:
+            return
+
+        def is_conclusive(view: ReplicaView) -> bool:
+            return view.has_majority(term.knows_head) and not quorum.list_required_peers(view.current_statuses)
+
+        if not is_conclusive(view := await term.source.read_view(is_enough=is_conclusive)):
+            names = quorum.list_required_peers(view.current_statuses) or sorted(quorum.names - view.ready.keys())
+            raise UnavailableError(
+                f"no second host confirms the membership; start {' or '.join(names)}, or an empty replacement"
+            )
+
+    async def _handle_provisional_read(self, call: Call, _: None) -> Membership:
         await self._confirm_leadership()
         return self._get_leader().term.membership
 
@@ -226,7 +247,10 @@ class MembershipRequests:
                 )
             return self._known_servers.apply_moves(plan_operator_swap(membership, change.membership))
 
-        return await self._commit_operator_change(plan_change)
+        membership = await self._commit_operator_change(plan_change)
+        if membership.version == change.expected_version:  # Nothing was written, so this is a read.
+            await self._confirm_second_host()
+        return membership
 
     async def _handle_file(self, call: Call, versions: list[FileVersion]) -> Membership:
         if self._is_recovering and self._is_host_removal(versions) and versions != self._host_removal:
