@@ -39,10 +39,12 @@ class WorkerIsolation:
         self._subscribed = subscribed
         self._get_revoked = get_revoked
         self._detected_at = math.inf
+        self._detected_count = 0
+        """The number of subscribed workers at `_detected_at`."""
 
     @property
     def is_isolated(self) -> bool:
-        """Whether some peer has been preferable for ISOLATION_SECONDS."""
+        """Whether some peer has been preferable for ISOLATION_SECONDS, in which at most f workers were gained."""
         return time.monotonic() > self._detected_at + ISOLATION_SECONDS
 
     async def run(self) -> None:
@@ -50,7 +52,13 @@ class WorkerIsolation:
         while True:
             names = {peer.name for peer in self._service.config.get_servers("coordinator")} - {self._service.name}
             is_detected = any(await asyncio.gather(*map(self._compare_with_peer, names)))
-            self._detected_at = min(self._detected_at, time.monotonic()) if is_detected else math.inf
+            # More than f new subscribers include an honest one. A large fleet's handshakes take longer on the leader,
+            # which also answers each worker's join.
+            has_grown = len(self._subscribed) > self._detected_count + self._service.config.byzantine_count
+            if not is_detected:
+                self._detected_at = math.inf
+            elif has_grown or self._detected_at == math.inf:
+                self._detected_at, self._detected_count = time.monotonic(), len(self._subscribed)
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _compare_with_peer(self, name: str) -> bool:
