@@ -1,6 +1,6 @@
 """Spreads a large computation over threads. The parts must be independent, so that the split changes no bit."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import pairwise
@@ -33,7 +33,16 @@ def start_call(function: Callable[[], _Result], operation_count: int) -> Callabl
 
 def copy_rows(source: NDArray[Any], target: NDArray[Any]) -> None:
     """Copies `source` into the first rows of `target`. The page faults of a new `target` take most of the time."""
-    run_in_parts(lambda part: np.copyto(target[part], source[part]), len(source), PASS_OPERATIONS * source.size)
+    run_in_parts(lambda part: np.copyto(target[part], source[part]), len(source), PASS_OPERATIONS * source.nbytes // 4)
+
+
+def join_arrays(parts: Sequence[NDArray[np.uint8]]) -> NDArray[np.uint8]:
+    """Returns the bytes of `parts` in one array. Unlike `bytes.join`, it releases the GIL and gets huge pages."""
+    joined, offset = np.empty(sum(part.size for part in parts), np.uint8), 0
+    for part in parts:
+        copy_rows(part, joined[offset : offset + part.size].reshape(part.shape))
+        offset += part.size
+    return joined
 
 
 def run_in_parts(function: Callable[[slice], object], index_count: int, operation_count: int) -> None:

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from pullpush.algorithm.kernels import Bytes, Floats, compile_block_function, compile_kernel
+from pullpush.algorithm.threads import PASS_OPERATIONS, join_arrays, run_in_parts, start_call
 from pullpush.protocol.messages import StateDelta, SumTable
 from pullpush.protocol.records import AttemptId
 
@@ -76,8 +77,14 @@ def _get_rows(state: Bytes, offset: int, table: SumTable) -> Bytes:
 
 
 def _advance_table(parent: Bytes, state: Bytes, table: SumTable, *, is_new: bool) -> None:
-    rows = _get_rows(parent, table.parent_offset, table), _get_rows(state, table.offset, table)
-    _advance_rows(*rows, np.frombuffer(table.groups, np.uint8), table.row_bytes, table.sum_bytes, is_new)
+    parent_rows, rows = _get_rows(parent, table.parent_offset, table), _get_rows(state, table.offset, table)
+    groups = np.frombuffer(table.groups, np.uint8).reshape(table.row_count, -1)
+
+    def advance_part(part: slice) -> None:
+        span = slice(part.start * table.row_bytes, part.stop * table.row_bytes)
+        _advance_rows(parent_rows[span], rows[span], groups[part].ravel(), table.row_bytes, table.sum_bytes, is_new)
+
+    run_in_parts(advance_part, table.row_count, PASS_OPERATIONS * groups.size)
 
 
 def _iterate_exact_parts(state: Bytes, tables: list[SumTable], *, is_parent: bool = False) -> Iterator[Bytes]:
@@ -92,14 +99,15 @@ def _iterate_exact_parts(state: Bytes, tables: list[SumTable], *, is_parent: boo
     yield state[position:]
 
 
-def _join_exact_parts(state: Bytes, tables: list[SumTable], *, is_parent: bool = False) -> bytes:
-    return b"".join(part.ravel().data for part in _iterate_exact_parts(state, tables, is_parent=is_parent))
+def _join_exact_parts(state: Bytes, tables: list[SumTable], *, is_parent: bool = False) -> memoryview:
+    return join_arrays(list(_iterate_exact_parts(state, tables, is_parent=is_parent))).data
 
 
 def _create_prefix(parent: Bytes, tables: list[SumTable]) -> tuple[zstd.ZstdDict, int]:
     """Returns the parent's exact parts as a zstd prefix, since an audited run's state repeats much of them."""
     content = _join_exact_parts(parent, tables, is_parent=True)
-    return zstd.ZstdDict(content.ljust(8), is_raw=True).as_prefix  # zstd needs at least 8 bytes.
+    # zstd needs at least 8 bytes.
+    return zstd.ZstdDict(content if len(content) >= 8 else bytes(content).ljust(8), is_raw=True).as_prefix
 
 
 def create_delta(
@@ -120,19 +128,23 @@ def create_delta(
                 sum_bytes=sums[0].nbytes,
                 groups=bytearray(sums.size // _GROUP_SIZE * _GROUP_BYTES),
             )
-            _advance_table(parent, state, table, is_new=True)
             tables.append(table)
-    exact = _join_exact_parts(state, tables)
     if not tables:
-        return StateDelta(exact)
+        return StateDelta(state.tobytes())
     options: dict[int, int] = {
         zstd.CompressionParameter.compression_level: 1,
         zstd.CompressionParameter.enable_long_distance_matching: 1,
         zstd.CompressionParameter.window_log: _MAX_WINDOW_BITS,
     }
-    return StateDelta(
-        zstd.compress(exact, options=options, zstd_dict=_create_prefix(parent, tables)), parent_id, tables
+    operation_count = PASS_OPERATIONS * len(state) // 4
+    get_prefix = start_call(lambda: _create_prefix(parent, tables), operation_count)
+    get_exact = start_call(
+        lambda: zstd.compress(_join_exact_parts(state, tables), options=options, zstd_dict=get_prefix()),
+        operation_count,
     )
+    for table in tables:
+        _advance_table(parent, state, table, is_new=True)
+    return StateDelta(get_exact(), parent_id, tables)
 
 
 def apply_delta(parent: Bytes, delta: StateDelta) -> Bytes:

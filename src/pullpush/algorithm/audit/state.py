@@ -1,5 +1,7 @@
 """The state that the audited rule keeps between calls. No function modifies a state that it was given."""
 
+import itertools
+import secrets
 from enum import IntEnum
 from typing import Any, TypeVar
 
@@ -10,7 +12,7 @@ from msgspec.structs import asdict, replace
 
 from pullpush.algorithm.audit.inputs import Mask
 from pullpush.algorithm.audit.probes import Probe
-from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
 from pullpush.algorithm.rules.filter_state import MAX_TENSOR_SUM_COUNT
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
@@ -21,6 +23,9 @@ CORRECTION_SKETCH_SIZE = 8
 """The values per tensor in a correction's sketch. The projection is secret, and a forged correction must pass in all
 tensors.
 """
+_BIN32_TYPE = b"\xc6"
+_MIN_BIN32_BYTES = 2**16
+"""MessagePack encodes a binary value of at least this length as _BIN32_TYPE, a length of 32 bits and the bytes."""
 
 
 class Status(IntEnum):
@@ -288,18 +293,30 @@ def void_audits(state: AuditState, *workers: int) -> AuditState:
     return replace(state, standings=standings, pins=pins, running_audits=running_audits)
 
 
-def _encode_array(array: Any) -> tuple[str, tuple[int, ...], memoryview]:
-    return array.dtype.str, array.shape, array.ravel().view(np.uint8).data
-
-
 def _decode_array(_: type, fields: Any) -> Any:
     dtype, shape, data = fields
     return np.frombuffer(data, dtype).reshape(shape)
 
 
+def list_encoded_parts(state: AuditState) -> list[Bytes]:
+    """Returns `state` as MessagePack, in consecutive parts. Each large array is a part, and is not copied."""
+    marker, arrays = secrets.token_bytes(16), []
+
+    def encode_array(array: Any) -> tuple[str, tuple[int, ...], memoryview | msgspec.Raw]:
+        content = array.ravel().view(np.uint8)
+        if len(content) < _MIN_BIN32_BYTES:
+            return array.dtype.str, array.shape, content.data
+        arrays.append(content)
+        return array.dtype.str, array.shape, msgspec.Raw(_BIN32_TYPE + len(content).to_bytes(4) + marker)
+
+    pieces = msgspec.msgpack.encode(state, enc_hook=encode_array).split(marker)
+    *heads, tail = (np.frombuffer(piece, np.uint8) for piece in pieces)
+    return [*itertools.chain(*zip(heads, arrays, strict=True)), tail]
+
+
 def encode_state(state: AuditState) -> bytes:
     """Returns `state` as MessagePack."""
-    return msgspec.msgpack.encode(state, enc_hook=_encode_array)
+    return b"".join(part.data for part in list_encoded_parts(state))
 
 
 def _fill_columns(table: _Table, worker_count: int) -> _Table:

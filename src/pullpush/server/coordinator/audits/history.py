@@ -13,10 +13,11 @@ from msgspec.structs import replace
 from pullpush.algorithm.audit.gaps import open_gap
 from pullpush.algorithm.audit.picks import list_retained_rounds
 from pullpush.algorithm.audit.spares import replace_worker
-from pullpush.algorithm.audit.state import AuditState, create_state, decode_state, encode_state
+from pullpush.algorithm.audit.state import AuditState, create_state, decode_state, list_encoded_parts
 from pullpush.algorithm.audit.verdicts import Finding, Verdict, apply_finding
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.rules.audited import AuditedRule
+from pullpush.algorithm.threads import join_arrays
 from pullpush.protocol.audit import AuditEvent, AuditFinding
 from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.roster import Roster
@@ -93,9 +94,8 @@ class AuditHistory(Struct, frozen=True):
     def encode(self, generation: int, round_number: int) -> Bytes:
         """Returns the bytes to store with the commit of `round_number`."""
         stored = _StoredHistory(AuditedRule.version, generation, round_number, self.ledger, msgspec.Raw(b""))
-        # The state is the last field. NumPy appends it without the GIL, and into huge pages.
-        parts = msgspec.msgpack.encode(stored), encode_state(self.state)
-        return np.concatenate([np.frombuffer(part, np.uint8) for part in parts])
+        head = np.frombuffer(msgspec.msgpack.encode(stored), np.uint8)  # The state is the last field.
+        return join_arrays([head, *list_encoded_parts(self.state)])
 
     def adopt_sums(self, payload: Bytes) -> "AuditHistory":
         """Returns the history with the sums from `payload`, which is this history's encoding after rounding."""
