@@ -244,3 +244,12 @@ def test_lower_quorum_ends_a_pause_that_the_filter_caused():
     assert not check_seal(state, 100).should_seal
     state.config = create_config(quorum=15)
     assert check_seal(state, 100).should_seal
+
+
+def test_new_placement_or_roster_unpacks_no_sketch_again():
+    state = open_round(create_config())
+    deliver(state, range(3), 1)
+    contributions = dict(state.contributions)
+    state.set_placement(state.placement, 2)
+    state.set_hosts(dict.fromkeys(range(3), ""), 2)
+    assert all(state.contributions[worker] is contributions[worker] for worker in range(3))

@@ -64,6 +64,8 @@ class Announcement(Struct, frozen=True, kw_only=True):
     """The `run.deadline_seconds` behind `remaining_seconds`. Only a change of it postpones a worker's deadline."""
     min_local_steps: int | None = None
     """The open round's `run.min_local_steps`."""
+    previous_open_seconds: float | None = None
+    """How long round `head.round` was open until its seal; None unless this leader opened it."""
     attempt: str | None = None
     """Set once the round is sealed, so that workers can prefetch the aggregate."""
     revoked: frozenset[int] = frozenset()

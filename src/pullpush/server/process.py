@@ -5,6 +5,7 @@ import gc
 import logging
 import pkgutil
 import resource
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from threadpoolctl import threadpool_limits
@@ -19,6 +20,8 @@ from pullpush.transport.service import Service
 
 THREAD_COUNT = 6
 """Each thread gets its own malloc arena, and more of them add memory but no speed."""
+_SWITCH_INTERVAL_SECONDS = 0.0005
+"""How long a thread waits for the GIL after each NumPy call or handshake step while the event loop is busy."""
 _SERVICES = {
     "aggregator": "pullpush.server.aggregator.service:Aggregator",
     "coordinator": "pullpush.server.coordinator.service:Coordinator",
@@ -61,6 +64,7 @@ def run_server(config: Config, name: str) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(max_descriptors, 1 << 20), max_descriptors))
     service_type: type[Service] = pkgutil.resolve_name(_SERVICES[config.servers[name].role])
     threadpool_limits(1)  # The matrices are small, and one thread keeps the weights reproducible.
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     gc.collect()
     # A full collection starts only after long-lived objects have grown by 25%. Freezing the imported objects lowers
     # that threshold, so that the reference cycles of closed connections do not accumulate.

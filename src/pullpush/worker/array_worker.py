@@ -312,7 +312,8 @@ class ArrayWorker:
             self._absorb_audited_round(header, announcement.head)
         else:
             self._committed.advance_to(announcement.head, is_included)
-        self.milestones["sealed"] = self._committed.downloader.sealed_at
+        sealed_at = self._committed.downloader.sealed_at  # A quick commit overtakes the announcement of its attempt.
+        self.milestones["sealed"] = sealed_at if sealed_at > stopped_at else self._connection.opened_at
         self.milestones["committed"] = self._connection.opened_at
         self.milestones["verified"] = time.monotonic()
         if self.verified_commit.is_final:  # A loop that counts its rounds does not call `begin_round` again.

@@ -53,7 +53,6 @@ class Connection:
         self.opened_at = 0.0
         self.expected_seal_at = float("inf")
         """When the open round will be sealed, if it stays open for as long as the previous round."""
-        self._sealed_at: float | None = None
         self.due_at = float("inf")
         """When the open round's contribution must have arrived, on this machine's monotonic clock."""
         self.announcement_callbacks: list[Callable[[], None]] = []
@@ -189,13 +188,11 @@ class Connection:
             start_task(self.join_run(previous.head.id))  # Sets `error` if that round was discarded.
         if previous is None or announcement.head.round > previous.head.round:
             if previous:
-                self.expected_seal_at = now + (self._sealed_at or now) - self.opened_at
+                self.expected_seal_at = now + (announcement.previous_open_seconds or now - self.opened_at)
             self.opened_at = now
             self.due_at = float("inf")
-            self._sealed_at = None
         elif announcement.fixed_deadline_seconds != previous.fixed_deadline_seconds:
             self.due_at = float("inf")
-        self._sealed_at = (self._sealed_at or now) if announcement.attempt else None
         if announcement.remaining_seconds is not None and name == sender:
             self.due_at = min(self.due_at, now + announcement.remaining_seconds)
         self.announcement = announcement

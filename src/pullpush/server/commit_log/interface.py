@@ -43,7 +43,8 @@ def get_head_id(record: Record | None) -> str:
 
 def encode_head(record: Record) -> bytes:
     """Returns zlib-compressed JSON. zlib adds the checksum that neither etcd's nor SQLite's database has."""
-    content = zlib.compress(msgspec.json.encode(record))
+    level = zlib.Z_DEFAULT_COMPRESSION if record.manifest else zlib.Z_BEST_SPEED  # Workers wait for a later record.
+    content = zlib.compress(msgspec.json.encode(record), level)
     if len(content) > MAX_HEAD_BYTES:
         raise ConfigError(
             f"the record of round {record.round} compresses to {len(content):,} bytes, and the limit is "

@@ -24,13 +24,17 @@ from pullpush.server.coordinator.term import Term
 
 MAX_WAIT_SECONDS = 1.0
 """The longest interval between two checks of the open round, so that a changed cluster file is noticed."""
+MIN_WAIT_SECONDS = 0.02
+"""The shortest interval while contributions are outstanding. A check's time grows with the fleet, so one for each
+receipt and subscription would take quadratic time.
+"""
 
 
 class Announcer(Protocol):
     """Sends the current announcement."""
 
-    def __call__(self, workers: Iterable[int] | None = None) -> None:
-        """Sends the current announcement to `workers`, or to all workers if None."""
+    def __call__(self, workers: Iterable[int] | None = None, *, is_background: bool = False) -> None:
+        """Sends the current announcement to `workers`, or to all. With `is_background`, other tasks go first."""
 
 
 class Collector:
@@ -59,6 +63,7 @@ class Collector:
         self.hosts: dict[int, str] = {}
         """The host of each index that may contribute."""
         self._outvoted_workers: set[int] = set()
+        self._previous_open_seconds: float | None = None
         self.open_round()
 
     def open_round(self) -> None:
@@ -66,6 +71,8 @@ class Collector:
         term = self._term
         head = term.run.head
         term.attempt_id = None
+        if head.round > self._first_round:  # The term's first round opened before the term.
+            self._previous_open_seconds = self.sealed_at - self.opened_at
         if head.round >= self._first_round:
             self._inherited_placement = None
             digests = {worker: member.header.schedule_digest for worker, member in self.state.contributions.items()}
@@ -76,8 +83,8 @@ class Collector:
         self.state.set_hosts(self.hosts, time.monotonic())
         self.abandoned_count = 0
         """The number of this round's attempts that were abandoned."""
-        self.opened_at = time.monotonic()
-        self.sealed_at = self.opened_at
+        self.opened_at: float = time.monotonic()
+        self.sealed_at: float = self.opened_at
         self.wait_reason = "opening the round"
         self.state.check_seal(self.opened_at, self.fleet.connected, self.fleet.connected)  # Starts the deadline.
         self.update_placement()
@@ -119,7 +126,14 @@ class Collector:
                 self.send_announcement()
             self._announce_discards()
             self._check_divergence()
-            await self.changed.wait(min(decision.wait_seconds or MAX_WAIT_SECONDS, MAX_WAIT_SECONDS))
+            await self._wait_for_change(decision.wait_seconds or MAX_WAIT_SECONDS, len(expected))
+
+    async def _wait_for_change(self, timeout_seconds: float, expected_count: int) -> None:
+        state, count = self.state, max(expected_count, self.state.config.quorum)
+        next_check_at = time.monotonic() + min(timeout_seconds, MIN_WAIT_SECONDS)
+        await self.changed.wait(min(timeout_seconds, MAX_WAIT_SECONDS))
+        if (seconds := next_check_at - time.monotonic()) > 0:
+            await self.changed.wait_until(lambda: len(state.contributions) >= count, seconds)
 
     def get_announcement(self, worker: int | None = None) -> Announcement:
         """Returns the current announcement for `worker`, or for an aggregator if `worker` is None."""
@@ -138,6 +152,7 @@ class Collector:
             remaining_seconds=None if deadline_at is None else deadline_at - time.monotonic(),
             fixed_deadline_seconds=self.state.fixed_deadline_seconds,
             min_local_steps=self.state.config.min_local_steps,
+            previous_open_seconds=self._previous_open_seconds,
             attempt=self._term.attempt_id,
             revoked=run.revoked,
             shard_checksum=self._term.shard_checksum,

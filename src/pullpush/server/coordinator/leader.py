@@ -24,6 +24,7 @@ from pullpush.server.coordinator.class_votes import ClassVotes
 from pullpush.server.coordinator.collector import Announcer, Collector
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.failure import store_failure
+from pullpush.server.coordinator.garbage_collection import collect_garbage
 from pullpush.server.coordinator.pacing import Pacer
 from pullpush.server.coordinator.preparation import prepare_attempt
 from pullpush.server.coordinator.replica_watch import ReplicaWatch
@@ -69,7 +70,8 @@ class Leader:
     async def run(self) -> None:
         """Leads until cancelled or deposed. A finished or failed run still answers its workers."""
         tasks = self.collector.links.run(), self._run_rounds(), self._replica_watch.run(), self.roster_keeper.run()
-        await race(*tasks, *([self.collector.audits.run()] if self.collector.audits else []))
+        collection = collect_garbage(lambda: not (self.collector.state.has_receipts or self._timing_tasks))
+        await race(*tasks, collection, *([self.collector.audits.run()] if self.collector.audits else []))
 
     async def _run_rounds(self) -> None:
         await self.collector.start_placing()
@@ -124,10 +126,8 @@ class Leader:
             collect_seconds = collector.state.limit_to_fixed_deadline(collector.sealed_at - collector.opened_at)
             pace = self._pacer.plan_round(config, run.head, headers, collector.sealed_at, collect_seconds)
 
-            # Weigh: the rule decides on the sketches alone. The attempt is announced first, so that workers request the
-            # aggregate meanwhile; a later broadcast to many workers would delay the next steps.
+            # Weigh: the rule decides on the sketches alone. A broadcast meanwhile would keep the GIL from its thread.
             term.attempt_id = create_attempt_id(term.epoch)
-            collector.announce_to_workers()
             placement = collector.state.placement
             rule_state = audits.seal_round(contributions) if audits else run.rule_state.content
             attempt = await asyncio.to_thread(
@@ -141,6 +141,7 @@ class Leader:
                 continue
 
             # Prepare: the aggregators sum, and a majority of the replicas derive and store the model.
+            collector.announce_to_workers(is_background=True)  # The workers request the aggregate meanwhile.
             prepared = await prepare_attempt(term, collector, attempt, term.get_replica_sets(membership))
             if prepared and term.begin_commit(membership):
                 break
@@ -157,6 +158,7 @@ class Leader:
         await commit_record(config, term.log, term.replicas, term.epoch, run.head, record)
 
         # Announce: only now may a worker learn of the round.
+        outdated = attempt, collector.state, run.rule_state
         run.advance_head(record, next_state)
         term.end_commit()
         timings = self._create_timings(attempt, record, weighed_at, prepared_at)
@@ -167,7 +169,7 @@ class Leader:
         collector.fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1], collector.sealed_at)
         collector.open_round()
         _logger.info("committed round %d with %d contributors", record.round, len(record.contributors))
-        task = start_task(self._store_timings(timings))
+        task = start_task(self._store_timings(timings, outdated))
         self._timing_tasks.add(task)
         task.add_done_callback(self._timing_tasks.discard)
 
@@ -236,8 +238,11 @@ class Leader:
             attempt=attempt.id,
         )
 
-    async def _store_timings(self, timings: RoundTimings) -> None:
-        """Completes `timings` with what the workers report after the commit."""
+    async def _store_timings(self, timings: RoundTimings, outdated: object) -> None:
+        """Completes `timings` with what the workers report after the commit.
+
+        Keeps `outdated` alive until then, since freeing a large round's data would delay the commit's announcement.
+        """
         sync_seconds, discarded_seconds = await self.collector.fleet.measure_sync(timings.round)
         discarded_seconds += timings.discarded_seconds
         complete = msgspec.structs.replace(timings, sync_seconds=sync_seconds, discarded_seconds=discarded_seconds)

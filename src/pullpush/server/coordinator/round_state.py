@@ -249,6 +249,10 @@ class RoundState:
         if any(receipt.header != receipts[0].header for receipt in receipts):
             self.refusals[worker] = "inconsistent"
             return
+        locations = [(name, receipt.token) for (_, name), receipt in zip(keys, receipts, strict=True)]
+        if previous and (previous.locations, previous.header) == (locations, receipts[0].header):
+            self.contributions[worker] = previous
+            return
         sketch = np.zeros(self._sketch_size)
         squared_norms = np.zeros(self._slicing.layout.block_tensors[-1] + 1)
         tensor_sketches = np.zeros((len(squared_norms), TENSOR_SKETCH_SIZE), np.float32)
@@ -258,7 +262,6 @@ class RoundState:
             sketch += unpack_sketches(receipt.sketch, self._sketch_size)[0]
             squared_norms[tensors] += np.frombuffer(receipt.squared_norms)
             tensor_sketches[tensors] += unpack_sketches(receipt.tensor_sketches, TENSOR_SKETCH_SIZE)
-        locations = [(name, receipt.token) for (_, name), receipt in zip(keys, receipts, strict=True)]
         delivered_at = previous.delivered_at if previous else now
         slice_hashes = tuple(receipt.payload_hash for receipt in receipts)
         self.contributions[worker] = Contribution(

@@ -22,6 +22,8 @@ from pullpush.transport.service import DECODING_ERRORS, Call
 
 BROADCAST_BATCH_SIZE = 128
 """The subscriptions to wake per iteration of the event loop. Thousands would delay the lease renewal and the probes."""
+BACKGROUND_BATCH_SIZE = 2
+"""The same for a background broadcast. Storing a round takes over 100 iterations, and each waits for a batch."""
 
 
 class _CloseFrame(NamedTuple):
@@ -43,6 +45,7 @@ class Subscriptions:
         self._outdated: dict[int, asyncio.Event] = {}
         """An event for each subscribed worker, which is set while the worker lacks the current announcement."""
         self._due_workers: set[int] = set()
+        self._batch_size = BROADCAST_BATCH_SIZE
         self._broadcast: asyncio.Task[None] | None = None
         self._announced = Signal()
 
@@ -54,8 +57,9 @@ class Subscriptions:
             while sent_list == self._known_servers.server_list:
                 await self._known_servers.changed.wait()
 
-    def send_announcement(self, workers: Iterable[int] | None = None) -> None:
+    def send_announcement(self, workers: Iterable[int] | None = None, *, is_background: bool = False) -> None:
         """Sends the current announcement to `workers`, or to all if None. A standby announces None."""
+        self._batch_size = BACKGROUND_BATCH_SIZE if is_background else BROADCAST_BATCH_SIZE
         self._due_workers.update(self._outdated if workers is None else workers)
         if self._broadcast is None or self._broadcast.done():
             self._broadcast = start_task(self._wake_subscriptions())
@@ -115,7 +119,7 @@ class Subscriptions:
                 self._due_workers.remove(worker)
                 if is_outdated := self._outdated.get(worker):
                     is_outdated.set()
-                if count % BROADCAST_BATCH_SIZE == 0:
+                if count % self._batch_size == 0:
                     await asyncio.sleep(0)
 
     def _notify_leader(self) -> None:
