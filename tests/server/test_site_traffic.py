@@ -74,10 +74,9 @@ def test_replica_outside_the_majority_fetches_the_delta_from_a_peer_unless_that_
         async def call(name, route, request, idle_seconds):
             if (name, fault) == ("b", "frozen source"):
                 await asyncio.Future()
+            await asyncio.sleep(0.01 * (name == "b"))
             if (name, fault) == ("b", "lost source"):
                 raise UnavailableError("b is unreachable")
-            if (name, route) == ("c", routes.PREPARE) and fault != "frozen source":
-                await is_stored.wait()  # So the source is never overdue.
             if (name, route) == ("c", routes.PREPARE_FILTER):
                 contents.append("delta" if request.rule_state == delta else request.rule_state)
                 if (request.rule_state, fault) == ("b", "cut link"):
@@ -92,6 +91,7 @@ def test_replica_outside_the_majority_fetches_the_delta_from_a_peer_unless_that_
         for _ in range(2):
             is_stored = asyncio.Event()
             term.replicas.last_majority = {"a", "b"}
+            term.replicas.delta_seconds = {"b": 0.01 if fault == "frozen source" else 1000}
             state = RuleState(AttemptId(2, "attempt"), np.zeros(0, np.uint8), delta)
             sender = StateSender(term, asyncio.create_task(asyncio.sleep(0, state)))
             await term.replicas.call_majority(ReplicaSets.from_names("abc"), routes.PREPARE, str, sender.send_state)

@@ -25,7 +25,7 @@ STRAGGLER_SECONDS = 5.0
 MAX_CALLS_IN_FLIGHT = 8
 
 _Reply = TypeVar("_Reply", bound=Hashable)
-_SideCall = Callable[[str, float, asyncio.Event], Coroutine[Any, Any, Any]]
+_SideCall = Callable[[str, float], Coroutine[Any, Any, Any]]
 
 
 def _remove_replaced(replies: Mapping[str, Acknowledgement]) -> dict[str, str]:
@@ -59,6 +59,8 @@ class ReplicaGroup:
         """The replicas that have refused a delta of the rule's state, and have not stored a full state since."""
         self.last_majority: set[str] = set()
         """The replicas whose replies completed the last call."""
+        self.delta_seconds: dict[str, float] = {}
+        """By replica: how long the last delta of the rule's state took to send and store."""
         self.relay_retry_at: dict[str, float] = {}
         """By replica: the time before which the leader itself sends it the rule's state."""
         self._calls: dict[str, list[asyncio.Task[Any]]] = {}
@@ -112,8 +114,7 @@ class ReplicaGroup:
     ) -> _Reply:
         """Returns the reply that a majority gave, waiting indefinitely for one.
 
-        A replica's reply counts only if the concurrent call `side_call(replica, timeout_seconds, has_replied)` succeeds
-        too.
+        A replica's reply counts only if the concurrent call `side_call(replica, timeout_seconds)` succeeds too.
         """
         replies = await self.collect_majority(replica_sets, route, create_message, lambda reply: reply, side_call)
         return next(iter(replies.values()))
@@ -137,11 +138,6 @@ class ReplicaGroup:
         def is_settled() -> bool:
             return bool(failures) or any(map(replica_sets.has_majority, votes.values()))
 
-        async def send_message(name: str, timeout_seconds: float, has_replied: asyncio.Event) -> _Reply:
-            reply = await self._transport.call(name, route, create_message(name), idle_seconds=timeout_seconds)
-            has_replied.set()
-            return reply
-
         async def call_replica(name: str, earlier: list[asyncio.Task[Any]]) -> None:
             if earlier:  # A slow replica finishes preparing before it gets the commit.
                 await asyncio.wait(earlier, timeout=STRAGGLER_SECONDS)
@@ -151,9 +147,9 @@ class ReplicaGroup:
             while True:
                 started_at, timeout_seconds = time.monotonic(), self._timeout_seconds
                 try:
-                    request = send_message(name, timeout_seconds, has_replied := asyncio.Event())
+                    request = self._transport.call(name, route, create_message(name), idle_seconds=timeout_seconds)
                     if side_call:
-                        reply, _ = await gather_all([request, side_call(name, timeout_seconds, has_replied)])
+                        reply, _ = await gather_all([request, side_call(name, timeout_seconds)])
                     else:
                         reply = await request
                     votes[get_vote(reply)][name] = reply

@@ -5,7 +5,7 @@ import contextlib
 import time
 from collections.abc import Mapping, Set
 
-from pullpush.concurrency import TRANSIENT_ERRORS, Signal, race
+from pullpush.concurrency import TRANSIENT_ERRORS, Signal
 from pullpush.errors import RefusedError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import RuleStateRequest, StateDelta
@@ -14,8 +14,10 @@ from pullpush.server.coordinator.term import Term
 
 MIN_RELAYED_BYTES = 2**20
 """A relay adds two round trips, which take longer than sending a smaller delta again."""
+SOURCE_TIMEOUT_FACTOR = 2
+"""A source that takes this many times as long as for its last delta may be frozen, and is not awaited."""
 RELAY_BACKOFF_SECONDS = 300.0
-"""How long a replica gets the delta from the leader after a relay has failed or was late."""
+"""How long a replica gets the delta from the leader after a relay has failed."""
 
 
 def choose_relays(sites: Mapping[str, str], leader_site: str, last_majority: Set[str]) -> dict[str, str]:
@@ -39,7 +41,6 @@ class StateSender:
         self._term = term
         self._parent = term.run.head
         self._encoding = encoding
-        self._started_at = time.monotonic()
         self._is_stored: dict[str, bool] = {}
         """By replica: whether its last call has succeeded."""
         self._changed = Signal()
@@ -47,7 +48,7 @@ class StateSender:
         sites = {spec.name: spec.site for spec in term.config.get_servers("replica")}
         relays = choose_relays(sites, term.service.spec.site, group.last_majority - group.lacking_state)
         excluded_names = group.lacking_state.union(
-            name for name, retry_at in group.relay_retry_at.items() if retry_at > self._started_at
+            name for name, retry_at in group.relay_retry_at.items() if retry_at > time.monotonic()
         )
         self.relays = {name: source for name, source in relays.items() if name not in excluded_names}
         """By replica: the peer from which it fetches the delta. An entry is removed if the leader sends the delta."""
@@ -56,8 +57,8 @@ class StateSender:
         """Returns the state."""
         return await asyncio.shield(self._encoding)
 
-    async def send_state(self, replica: str, timeout_seconds: float, is_prepared: asyncio.Event) -> None:
-        """Returns once `replica` has stored the state. `is_prepared` is set once it has stored the aggregate."""
+    async def send_state(self, replica: str, timeout_seconds: float) -> None:
+        """Returns once `replica` has stored the state."""
         state, group = await self.wait_for_state(), self._term.replicas
 
         async def send_request(content: StateDelta | str) -> None:
@@ -67,17 +68,20 @@ class StateSender:
             await transport.call(replica, routes.PREPARE_FILTER, request, idle_seconds=timeout_seconds)
 
         async def send_delta() -> None:
-            if (source := self.relays.get(replica)) and state.delta.size >= MIN_RELAYED_BYTES:
+            source = self.relays.get(replica)
+            if source and state.delta.size >= MIN_RELAYED_BYTES and await self._wait_for_copy(source):
                 group.relay_retry_at[replica] = time.monotonic() + RELAY_BACKOFF_SECONDS
-                if await race(self._wait_for_copy(source), self._wait_until_overdue(is_prepared)):
-                    with contextlib.suppress(*TRANSIENT_ERRORS):
-                        await send_request(source)
-                        group.relay_retry_at.pop(replica, None)
-                        return
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    await send_request(source)
+                    group.relay_retry_at.pop(replica, None)
+                    return
             self.relays.pop(replica, None)
             if replica not in group.lacking_state:
                 try:
-                    return await send_request(state.delta)
+                    started_at = time.monotonic()
+                    await send_request(state.delta)
+                    group.delta_seconds[replica] = time.monotonic() - started_at
+                    return
                 except RefusedError as error:
                     if error.reason != "no-state":
                         raise
@@ -94,12 +98,7 @@ class StateSender:
             self._changed.notify()
 
     async def _wait_for_copy(self, source: str) -> bool:
-        """Returns whether the call that sends the state to `source` has succeeded, once it has ended."""
-        await self._changed.wait_until(lambda: source in self._is_stored)
-        return self._is_stored[source]
-
-    async def _wait_until_overdue(self, is_prepared: asyncio.Event) -> bool:
-        """Returns False after twice the time that the replica took to prepare. The commit may now depend on it."""
-        await is_prepared.wait()
-        await asyncio.sleep(time.monotonic() - self._started_at)
-        return False
+        """Returns whether `source` has stored the state in time. Without an earlier duration, it does not wait."""
+        timeout_seconds = SOURCE_TIMEOUT_FACTOR * self._term.replicas.delta_seconds.get(source, 0)
+        await self._changed.wait_until(lambda: source in self._is_stored, timeout_seconds)
+        return self._is_stored.get(source, False)
