@@ -7,7 +7,7 @@ from base64 import b64decode
 from collections.abc import Callable, Set
 from typing import Any
 
-from pullpush.concurrency import start_task
+from pullpush.concurrency import gather_all, start_task
 from pullpush.config import ServerSpec
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
@@ -79,6 +79,8 @@ class EtcdLog(CommitLog):
         self._preferred_name = ""
         self._damaged_name = ""
         self._lease_id = ""
+        self._leader_value = ""
+        """The value of the leader key at the last campaign."""
         self._shortest_lease_id = ""
         """The last lease of another coordinator that had no backoff, so that its expiry needs no polling."""
 
@@ -210,12 +212,19 @@ class EtcdLog(CommitLog):
         return granted_seconds - (remaining_seconds + 1) >= self.lease_backoff.factor * shortest_seconds
 
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
-        await self._select_cluster()
-        entry = await self._read_leader()
+        lease_seconds = self.lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
+        leader_read, grant = ("kv/range", {"key": LEADER_KEY}), ("lease/grant", {"TTL": lease_seconds})
+        # The requests are concurrent, and include the grant if the last leader is lost. That shortens a takeover.
+        requests = [leader_read, grant] if self._leader_value in map(encode_base64, lost) else [leader_read]
+        calls: list[Any] = [self._select_cluster(), *(self._post(*request) for request in requests)]
+        _, *replies = await gather_all(calls)
+        if any(reply["header"]["cluster_id"] != self.cluster_id for reply in replies):
+            replies = [await self._post(*leader_read)]
+        entry = replies[0].get("kvs", [{}])[0]
+        self._leader_value = entry.get("value", "")
         if entry and entry["value"] not in map(encode_base64, (name, *lost)) and not await self._is_overdue(entry):
             return None
-        lease_seconds = self.lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
-        self._lease_id = (await self._post("lease/grant", {"TTL": lease_seconds}))["ID"]
+        self._lease_id = (replies[1] if replies[1:] else await self._post(*grant))["ID"]
         transaction = {
             "compare": [_compare_revision(LEADER_KEY, int(entry.get("mod_revision", 0)))],
             "success": [{"request_put": {"key": LEADER_KEY, "value": encode_base64(name), "lease": self._lease_id}}],

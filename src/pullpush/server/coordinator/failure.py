@@ -16,6 +16,6 @@ async def store_failure(term: Term, failure: RunFailure) -> None:
 
 async def recover_failure(term: Term, view: ReplicaView) -> RunFailure | None:
     """Returns the open round's failure, cleared or not, and stores it again in case a predecessor was interrupted."""
-    if failure := view.find_failure(term.run.head, await term.log.read_failure()):
+    if failure := view.find_failure(term.run.head, term.run.logged_failure):
         await store_failure(term, failure)
     return failure

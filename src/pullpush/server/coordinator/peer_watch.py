@@ -99,6 +99,7 @@ class PeerWatch:
     async def _probe_peer(self, name: str) -> None:
         while True:
             lease_seconds = self._lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
+            known_suspects = self.suspects | {name}
             try:
                 async with asyncio.timeout(lease_seconds):
                     self._peer_suspects[name] = await race(
@@ -113,4 +114,5 @@ class PeerWatch:
                 self._peer_suspects.pop(name, None)
                 self.suspects.add(name)
             self.changed.notify()
-            await asyncio.sleep(PROBE_SECONDS)
+            # A takeover waits for this peer's opinion of a new suspect.
+            await self.changed.wait_until(lambda: self.suspects - known_suspects, PROBE_SECONDS)  # noqa: B023

@@ -17,6 +17,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.batch_norm import create_first_state
 from pullpush.protocol.channels import CHANNELS
 from pullpush.protocol.membership import Membership
+from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import (
     FORMAT_VERSION,
     AttemptId,
@@ -58,6 +59,8 @@ class RunState:
     membership: Membership
     """The head's membership. For a head from release 0.1.0, which stored none, the first membership."""
     resumption: Resumption
+    logged_failure: RunFailure | None = None
+    """The commit log's failure when the term began."""
     revoked: frozenset[int] = frozenset()
     """The indices that no host may use now: those that are drained, or whose host is revoked."""
     recent_commits: list[Commit] = field(default_factory=list)
@@ -124,8 +127,10 @@ async def recover_run(
         return bool(membership and membership.servers) and view.has_majority() and not has_conflicting_heads
 
     while True:
-        reads = asyncio.gather(source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked())
-        view, logged, revoked = await wait_for_future(reads)
+        reads = asyncio.gather(
+            source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked(), log.read_failure()
+        )
+        view, logged, revoked, logged_failure = await wait_for_future(reads)
         if not (is_registered := is_log_registered(log, view)):
             view = await fence_earlier_logs(log, source)
         view = ReplicaView(config, view.statuses, logged)
@@ -178,6 +183,7 @@ async def recover_run(
         revocations=view.revoked.union(revoked, head.get_revocations()),
         membership=head.membership or membership,
         resumption=view.resumption,
+        logged_failure=logged_failure,
     )
     for record in (*recent_records, head):
         run.advance_head(record, rule_state)
