@@ -141,7 +141,8 @@ STORE_STATE = Route("store-state", _WORKER)
 
 # Aggregators. The arguments of a blob's path are its round, its attempt and its index.
 LINK = Route("link", _COORDINATOR)
-"""A WebSocket. The coordinator sends announcements and plans, and the aggregator answers with receipts and results."""
+"""A WebSocket. The coordinator sends announcements and plans, and the aggregator answers with receipts and results.
+Both send each message in the fragments of transport/fragments.py."""
 EXCHANGE = Route("exchange", _AGGREGATOR)
 """Sends a site sum to the slice's owner, which replies with the aggregate. Both consist of segments of
 `SEGMENT_BLOCKS` blocks, each with its scales and then its codes, so the reply begins before the request has ended. A
@@ -171,7 +172,7 @@ INITIALIZE = MessageRoute[Record, PrepareReply]("initialize", _COORDINATOR)
 PREPARE = MessageRoute[PrepareRequest, PrepareReply]("prepare", _COORDINATOR)
 PREPARE_FILTER = MessageRoute[RuleStateRequest, bool]("prepare-filter", _COORDINATOR)
 """Carries the rule's state as a delta, beside each PREPARE. A replica that lacks the previous state refuses with
-`no-state`, and then gets the whole state."""
+`no-state`, and then gets the whole state. For a large delta, the request may name a peer that has it."""
 COMMIT = MessageRoute[CommitRequest, Acknowledgement]("commit", _COORDINATOR)
 ADOPT_LOG = MessageRoute[LogId, bool]("adopt-log", _COORDINATOR)
 ADD_REVOKED = MessageRoute[frozenset[Revocation], Acknowledgement]("add-revoked", _COORDINATOR)
@@ -198,3 +199,4 @@ AGGREGATE = Route("aggregate", _READERS)
 """Like SNAPSHOT, it refuses with `damaged` if the replica's copy is damaged and no peer could replace it."""
 SNAPSHOT = Route("snapshot", _READERS)
 FILTER = Route("filter", ("coordinator", "replica"))
+"""Returns the rule's state at the index 0, and the last delta that the replica has stored at the index 1."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 from base64 import b64decode
 from collections.abc import Callable, Set
@@ -213,18 +214,20 @@ class EtcdLog(CommitLog):
 
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
         lease_seconds = self.lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
-        leader_read, grant = ("kv/range", {"key": LEADER_KEY}), ("lease/grant", {"TTL": lease_seconds})
+        read_leader = functools.partial(self._post, "kv/range", {"key": LEADER_KEY})
+        grant_lease = functools.partial(self._post, "lease/grant", {"TTL": lease_seconds})
         # The requests are concurrent, and include the grant if the last leader is lost. That shortens a takeover.
-        requests = [leader_read, grant] if self._leader_value in map(encode_base64, lost) else [leader_read]
-        calls: list[Any] = [self._select_cluster(), *(self._post(*request) for request in requests)]
+        calls: list[Any] = [self._select_cluster(), read_leader()]
+        if self._leader_value in map(encode_base64, lost):
+            calls.append(grant_lease())
         _, *replies = await gather_all(calls)
         if any(reply["header"]["cluster_id"] != self.cluster_id for reply in replies):
-            replies = [await self._post(*leader_read)]
+            replies = [await read_leader()]
         entry = replies[0].get("kvs", [{}])[0]
         self._leader_value = entry.get("value", "")
         if entry and entry["value"] not in map(encode_base64, (name, *lost)) and not await self._is_overdue(entry):
             return None
-        self._lease_id = (replies[1] if replies[1:] else await self._post(*grant))["ID"]
+        self._lease_id = (replies[1] if replies[1:] else await grant_lease())["ID"]
         transaction = {
             "compare": [_compare_revision(LEADER_KEY, int(entry.get("mod_revision", 0)))],
             "success": [{"request_put": {"key": LEADER_KEY, "value": encode_base64(name), "lease": self._lease_id}}],

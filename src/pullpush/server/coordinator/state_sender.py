@@ -12,8 +12,8 @@ from pullpush.protocol.messages import RuleStateRequest, StateDelta
 from pullpush.server.coordinator.rule_state import RuleState
 from pullpush.server.coordinator.term import Term
 
-MIN_RELAYED_BYTES = 2**20
-"""A relay adds two round trips, which take longer than sending a smaller delta again."""
+MIN_RELAYED_BYTES = 8 * 2**20
+"""A smaller delta goes to every replica, since a commit then waits only for the fastest of them."""
 SOURCE_TIMEOUT_FACTOR = 2
 """A source that takes this many times as long as for its last delta may be frozen, and is not awaited."""
 RELAY_BACKOFF_SECONDS = 300.0

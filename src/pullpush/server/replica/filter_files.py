@@ -46,6 +46,8 @@ class FilterFiles:
         self._files: set[tuple[AttemptId, str]] = set()
         self._committed_round = 0
         self._lock = asyncio.Lock()
+        self.relay_lock = asyncio.Lock()
+        """Held while a delta is fetched from a peer and stored."""
         self._committed = Signal()
         self._last_delta: dict[AttemptId, bytes] = {}
         """The content of the last delta file, which a peer may request after the merge has removed that file."""

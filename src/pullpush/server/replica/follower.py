@@ -135,6 +135,8 @@ class Follower:
                 return  # `target` was never stored on a majority.
         # The leader normally delivers a record first, which saves fetching its aggregate across sites.
         await chain.changed.wait_until(lambda: chain.head_round >= target.round, 0.5 if self._state.is_ready else 0)
+        async with chain.filter_files.relay_lock:  # After the record, a delta is refused and the whole state is needed.
+            pass
 
         async def advance_to_target() -> None:
             if target != view.newest_head and self._observed_outage_count != self._state.log_outage_count:

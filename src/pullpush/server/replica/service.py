@@ -20,6 +20,7 @@ from pullpush.protocol.messages import (
     ReplicaStatus,
     RuleStateRequest,
     RunFailure,
+    StateDelta,
 )
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Manifest, Record, Resumption, RoundTimings
 from pullpush.protocol.roster import Revocation
@@ -234,16 +235,17 @@ class Replica(Service):
     async def _handle_prepare_filter(self, call: Call, request: RuleStateRequest) -> bool:
         await self._require_ready(request.parent)
 
-        async def prepare() -> None:
+        async def prepare(delta: StateDelta) -> None:
             await self._state.promise_ballot(request.ballot)
             await self._state.advance_chain(request.parent)
-            delta = request.rule_state
-            # Under the lock, or the follower could take the committed record first, and then fetch the whole state.
-            if isinstance(delta, str):
-                delta = await fetch_delta(self.transport, delta, AttemptId(request.parent.round + 1, request.attempt))
             await self._chain.prepare_rule_state(request.parent, request.attempt, delta)
 
-        await self._state.change_chain(prepare)
+        if isinstance(content := request.rule_state, StateDelta):
+            await self._state.change_chain(lambda: prepare(content))
+        else:
+            async with self._chain.filter_files.relay_lock:
+                delta = await fetch_delta(self.transport, content, AttemptId(request.parent.round + 1, request.attempt))
+                await self._state.change_chain(lambda: prepare(delta))
         return True
 
     async def _handle_commit(self, call: Call, request: CommitRequest) -> Acknowledgement:
