@@ -119,17 +119,16 @@ def test_positions_spread_over_a_host_and_rotate():
         (1.0, 0.0, True, 0.4),
         (0.0, 2.0, True, 0.5),
         (0.5, 2.0, True, 0.5 + 0.75),
-        (0.0, 6.0, True, 0.7),
-        (1.0, 6.0, True, 6),
-        (0.0, 6.0, False, 6),
-        (1.0, 6.0, False, 6),
-        (1.0, 99.0, True, 10),
+        (1.0, 3.0, True, 3),
+        (0.0, 3.0, False, 3),
+        (1.0, 3.0, False, 3),
+        (1.0, 99.0, True, 8 * 0.4),
     ],
 )
 def test_stops_are_spread_over_the_window_and_the_remaining_queue_is_reserved(
     clock, position, window_seconds, is_staggered, expected_lead_seconds
 ):
-    timer = create_timer(clock, [0.4], window_seconds, is_staggered=is_staggered)
+    timer = create_timer(clock, [0.4] * 2, window_seconds, is_staggered=is_staggered)
     assert DEADLINE - find_stop_time(clock, timer, position) == pytest.approx(expected_lead_seconds, abs=1e-3)
 
 
@@ -176,9 +175,9 @@ def test_mean_wait_is_shorter_than_the_time_that_the_link_needs(clock, link_seco
         assert deliveries.max() - stops.mean() < 0.75 * link_seconds
 
 
-@pytest.mark.parametrize("window_seconds", [6.0, 9.0])
+@pytest.mark.parametrize("window_seconds", [4.0, 7.0])
 def test_projected_deadline_limits_the_steps_that_the_first_position_loses(clock, window_seconds):
-    timer = create_timer(clock, [0.4], window_seconds)
+    timer = create_timer(clock, [1.0] * 2, window_seconds)
     lead_seconds = DEADLINE - find_stop_time(clock, timer, position=1.0)
     assert timer.project_round_seconds(15.0) - lead_seconds == pytest.approx(0.88 * 15, abs=1e-3)
 
@@ -202,15 +201,25 @@ def test_saturated_site_delivers_within_the_grace_period(clock):
 
 
 def test_window_follows_the_link_despite_a_burst_and_slow_senders():
-    queued = [TimedUpload(i / 100, (i + 1) / 100, 1000) for i in range(70)]
-    burst = [TimedUpload(5.0, 5.001, 1000)] * 20
+    queued = [TimedUpload(i / 100, (i + 1) / 100, 1000) for i in range(80)]
+    burst = [TimedUpload(5.0, 5.001, 1000)] * 10
     slow = [TimedUpload(-50.0, 50.0, 1000)] * 10
     assert estimate_window(queued + burst + slow) == pytest.approx(1.0)
 
 
-def test_window_excludes_idle_time_and_a_single_slow_round(clock):
+def test_window_excludes_idle_time(clock):
     window = UploadWindow()
     starts = np.arange(8.0)
-    for number, seconds in enumerate([0.01, 0.01, 0.9, 0.01, 0.01]):
-        measure_round(clock, window, number, starts, starts + seconds)
-        assert window.seconds == pytest.approx(0.08 if number >= 2 else 0)
+    for number in range(2):
+        measure_round(clock, window, number, starts, starts + 0.01)
+    assert window.seconds == pytest.approx(0.08)
+
+
+def test_one_slow_round_does_not_move_the_stops(clock):
+    timer = create_timer(clock, [0.1] * 3)
+    timer.finish_round(UploadSample(9.0, 1.0, 9.0), is_late=False)
+    assert find_stop_time(clock, timer, position=1.0) == pytest.approx(DEADLINE - 0.1, abs=1e-3)
+
+
+def test_steps_get_half_of_the_round_after_a_slow_first_upload(clock):
+    assert find_stop_time(clock, create_timer(clock, [99.0])) == pytest.approx(DEADLINE / 2, abs=1e-3)

@@ -27,7 +27,7 @@ def test_retries_back_off_only_after_a_duplicate_refusal(reasons, expected_delay
     async def request(*arguments, **options):
         if reason := next(remaining_reasons, None):
             raise RefusedError(reason, "")
-        yield SimpleNamespace(read=mock.AsyncMock(return_value=msgspec.msgpack.encode((0.5, 4))))
+        yield SimpleNamespace(read=mock.AsyncMock(return_value=msgspec.msgpack.encode(0.5)))
 
     uploader = Uploader(SimpleNamespace(transport=SimpleNamespace(request=request), changed=Signal()))
     with mock.patch("asyncio.sleep") as sleep:
@@ -45,7 +45,7 @@ def test_new_leader_causes_an_upload_only_if_the_aggregator_dropped_the_slice(
     """OTHER-1"""
     connection = mock.MagicMock(error=None, site="a", changed=Signal())
     response = connection.transport.request.return_value.__aenter__.return_value
-    response.read = mock.AsyncMock(return_value=msgspec.msgpack.encode((0.0, 0))) if is_answered else asyncio.Future
+    response.read = mock.AsyncMock(return_value=msgspec.msgpack.encode(0.0)) if is_answered else asyncio.Future
 
     async def announce(incarnation, generation):
         placement = Placement({"a": ["aggregator-0"]}, ["aggregator-0"], {"aggregator-0": incarnation})
@@ -66,10 +66,8 @@ def test_new_leader_causes_an_upload_only_if_the_aggregator_dropped_the_slice(
     assert connection.transport.request.call_count == expected_count
 
 
-@pytest.mark.parametrize(("upload_seconds", "expected_window_seconds"), [(1.0, 0.5), (0.01, 0.04)])
-def test_cancelled_upload_reports_its_acknowledged_bytes(monkeypatch, upload_seconds, expected_window_seconds):
-    """HANG-1071. A fast upload also shows that the aggregator's window is too long."""
-    monkeypatch.setattr("pullpush.worker.uploader.time", SimpleNamespace(monotonic=lambda: upload_seconds))
+def test_cancelled_upload_reports_its_acknowledged_bytes():
+    """HANG-1071"""
     connection = mock.MagicMock(error=None, site="a", changed=Signal())
     names = ["aggregator-0", "aggregator-1"]
     connection.get_placement.return_value = Placement({"a": names}, names, dict.fromkeys(names, "a"))
@@ -78,7 +76,7 @@ def test_cancelled_upload_reports_its_acknowledged_bytes(monkeypatch, upload_sec
     async def request(name, *arguments, **options):
         if name == names[1]:
             await asyncio.Future()
-        yield SimpleNamespace(read=mock.AsyncMock(return_value=msgspec.msgpack.encode((0.5, 4))))
+        yield SimpleNamespace(read=mock.AsyncMock(return_value=msgspec.msgpack.encode(0.5)))
 
     async def upload_first_slice():
         connection.transport.request = request
@@ -91,4 +89,4 @@ def test_cancelled_upload_reports_its_acknowledged_bytes(monkeypatch, upload_sec
         return await uploader.measure_contribution(0.0)
 
     sample = asyncio.run(upload_first_slice())
-    assert (sample.acknowledged_fraction, sample.window_seconds) == (0.75, expected_window_seconds)
+    assert (sample.acknowledged_fraction, sample.window_seconds) == (0.75, 0.5)

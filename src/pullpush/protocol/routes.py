@@ -151,8 +151,7 @@ RESIDUAL = Route("residual", _AGGREGATOR)
 """Returns the rounding error of an aggregate, for the slice's next owner."""
 CONTRIBUTE = Route("contribute", _WORKER)
 """The argument is the slice's index, the body is the encoded slice, and the header `Pullpush-Contribution` is a
-`ContributionHeader` as JSON. Repeating the request is safe. The reply is the upload window in seconds, and the number
-of workers that upload in it."""
+`ContributionHeader` as JSON. Repeating the request is safe. The reply is the upload window in seconds."""
 CANDIDATE = Route("candidate", ("worker", "replica"))
 """Returns a slice of a sealed attempt's aggregate, in segments as for EXCHANGE. The attempt may never commit."""
 RELAY_GROUP = MessageRoute[RelayRequest, list[RelayMember]]("relay-group", _WORKER)

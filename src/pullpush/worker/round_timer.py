@@ -17,6 +17,10 @@ WINDOW_FACTOR = 0.95
 """Staggered uploads arrive a little faster than the measured rate, so that a window that is too long shrinks."""
 MIN_SPREAD_FRACTION = 1 / 3
 """Simultaneous uploads each take the whole window. Spreading them over this part of it shows whether they queue."""
+MAX_WINDOW_UPLOAD_COUNT = 8
+"""A worker accepts a window of at most this many times its longest recent upload. A real queue lengthens that upload,
+whereas other workers that send slowly, perhaps on purpose, lengthen only the window.
+"""
 MISS_RESERVE_FRACTION = 0.1
 """A missed round at most doubles the reserve and adds this fraction of the round, since its cause may be a pause."""
 _SAMPLE_COUNT = 3
@@ -49,7 +53,7 @@ class RoundTimer:
         """When the local steps of the open round began."""
         self._setup_seconds = deque[float](maxlen=_SAMPLE_COUNT)
         self._upload_seconds = deque[float](maxlen=_SAMPLE_COUNT)
-        self._window_seconds = 0.0
+        self._window_seconds = deque([0.0], maxlen=_SAMPLE_COUNT)
         self._upload_position = 0.0
         self._miss_count = 0
         self._is_reserve_limited = True
@@ -81,7 +85,7 @@ class RoundTimer:
         if sample is None:
             return
         if sample.window_seconds is not None:
-            self._window_seconds = sample.window_seconds
+            self._window_seconds.append(sample.window_seconds)
         if is_late:
             # A cancelled upload gives only a lower bound. It replaces the earlier samples, which would outvote it.
             seconds = sample.seconds / max(sample.acknowledged_fraction, 0.5)
@@ -120,12 +124,12 @@ class RoundTimer:
 
     def _plan_stop(self) -> None:
         samples = self._upload_seconds or deque([0.0])
-        window_seconds, shortest_seconds = self._window_seconds, min(samples)
+        shortest_seconds, median_seconds = min(samples), statistics.median_low(samples)
+        window_seconds = min(statistics.median_low(self._window_seconds), MAX_WINDOW_UPLOAD_COUNT * max(samples))
         if self._is_staggered:
             # A measured window is the spread plus one upload, so slow uplinks would otherwise make it grow.
-            self._spread_seconds = max(
-                WINDOW_FACTOR * window_seconds - shortest_seconds, MIN_SPREAD_FRACTION * window_seconds
-            )
+            seconds = WINDOW_FACTOR * window_seconds - shortest_seconds
+            seconds += min(median_seconds - shortest_seconds, window_seconds / 2)  # The queue that has remained.
+            self._spread_seconds = max(seconds, MIN_SPREAD_FRACTION * window_seconds)
         # The spread removes as much queueing from the samples, and the last position waits for the rest of the window.
-        queued_seconds = max(statistics.median_low(samples), window_seconds)
-        self._reserve_seconds = max(queued_seconds - self._spread_seconds, shortest_seconds)
+        self._reserve_seconds = max(max(median_seconds, window_seconds) - self._spread_seconds, shortest_seconds)

@@ -24,14 +24,6 @@ _MAX_DUPLICATE_RETRY_SECONDS = 5.0
 class _Acknowledgement(NamedTuple):
     received_at: float
     window_seconds: float
-    worker_count: int
-
-    def compute_window(self, stopped_at: float) -> float:
-        """Returns `window_seconds`, but at most the time of `worker_count` uploads like this one in sequence.
-
-        The aggregator is at least that fast, so any further time is due to the other workers' own links.
-        """
-        return min(self.window_seconds, self.worker_count * (self.received_at - stopped_at))
 
 
 class Uploader:
@@ -66,7 +58,7 @@ class Uploader:
         byte_count = sum(self._byte_counts[index] for index in acknowledgements)
         fraction = byte_count / max(sum(self._byte_counts.values()), 1)
         ended_at = max(entry.received_at for entry in acknowledgements.values()) if fraction == 1 else time.monotonic()
-        window_seconds = max((entry.compute_window(stopped_at) for entry in acknowledgements.values()), default=None)
+        window_seconds = max((entry.window_seconds for entry in acknowledgements.values()), default=None)
         return UploadSample(ended_at - stopped_at, fraction, window_seconds)
 
     async def upload_slice(self, header: ContributionHeader, index: int, payload: Bytes) -> None:
@@ -115,9 +107,9 @@ class Uploader:
             retry_seconds = _UPLOAD_RETRY_SECONDS
             try:
                 async with self._slots.hold(name), transport.request(name, path, payload, headers=headers) as response:
-                    window = msgspec.msgpack.decode(await response.read(), type=tuple[float, int])
+                    window_seconds = msgspec.msgpack.decode(await response.read(), type=float)
                 self._set_refusal(None)
-                self._acknowledgements.setdefault(index, _Acknowledgement(time.monotonic(), *window))
+                self._acknowledgements.setdefault(index, _Acknowledgement(time.monotonic(), window_seconds))
                 self._connection.changed.notify()
                 return
             except RefusedError as error:

@@ -36,7 +36,7 @@ class Admission:
         self._window = UploadWindow()
         service.add_route(routes.CONTRIBUTE, self._handle_contribute)
 
-    async def _handle_contribute(self, call: Call) -> tuple[float, int]:
+    async def _handle_contribute(self, call: Call) -> float:
         worker, host = call.parse_worker_index(), self._service.get_host(call)
         (index,) = msgspec.convert(call.arguments, tuple[int], strict=False)
         try:
@@ -61,7 +61,7 @@ class Admission:
         if receipt:
             for link in self._state.links:
                 link.add_receipt(receipt)
-        return self._window.seconds, self._window.worker_count
+        return self._window.seconds
 
     def _report_refusal(self, refusal: Refusal) -> None:
         if self._state.uploads and refusal.slice_index in self._state.uploads.slicing.indices:

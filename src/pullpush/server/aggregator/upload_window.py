@@ -8,9 +8,9 @@ import numpy as np
 
 from pullpush.protocol.messages import Receipt
 
-MIN_INTERVAL_FRACTION = 0.5
-"""The fraction of a round's bytes that an interval must contain for its rate to count. A shorter interval could be the
-burst in which a paused aggregator empties its sockets.
+MIN_INTERVAL_FRACTION = 0.8
+"""The fraction of a round's bytes that an interval must contain for its rate to count. A shorter interval would omit
+the aggregator's stalls, or be the burst in which it empties its sockets after one.
 """
 _INTERVAL_START_COUNT = 16
 
@@ -27,7 +27,7 @@ def estimate_window(uploads: Sequence[TimedUpload]) -> float:
     """Returns the seconds that the bytes of `uploads` take at the highest rate that the aggregator sustained for them.
 
     An interval's rate counts only the uploads that began and ended in it, so it is at most the capacity, and equals it
-    if the uploads queued. Slow senders with less than half of the bytes lie outside the best interval.
+    if the uploads queued. A few slow senders lie outside the best interval.
     """
     if not uploads:
         return 0.0
@@ -43,10 +43,7 @@ class UploadWindow:
 
     def __init__(self) -> None:
         self.seconds = 0.0
-        """The shorter window of the last two rounds with uploads, so that a pause in one round has no effect."""
-        self.worker_count = 0
-        """The number of workers that uploaded in the last of those rounds."""
-        self._previous_seconds = 0.0
+        """The window of the newest round with uploads before the open one."""
         self._round = -1
         self._uploads: dict[tuple[int, int], TimedUpload] = {}
         self._active_count = 0
@@ -62,9 +59,7 @@ class UploadWindow:
             ended_at = self._add_active_count(-1)
         if receipt:
             if receipt.header.round != self._round:
-                seconds = estimate_window(list(self._uploads.values()))
-                self.seconds, self._previous_seconds = min(seconds, self._previous_seconds), seconds
-                self.worker_count = len({worker for worker, _ in self._uploads})
+                self.seconds = estimate_window(list(self._uploads.values()))
                 self._round, self._uploads = receipt.header.round, {}
             self._uploads[receipt.worker, receipt.slice_index] = TimedUpload(started_at, ended_at, byte_count)
         return receipt
