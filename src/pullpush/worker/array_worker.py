@@ -252,6 +252,7 @@ class ArrayWorker:
         clipped_step_count: int = 0,
         replay: ReplayClaim | None = None,
         metrics: MetricValues | None = None,
+        last_round_setup_seconds: float = 0.0,
         on_encoded: Callable[[], None] | None = None,
     ) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without this contribution.
@@ -263,7 +264,8 @@ class ArrayWorker:
         `schedule_digest` identifies the learning-rate schedule in up to 16 characters, and is compared among the
         workers whose digests have the same prefix before any colon. Raises ConfigError if a nonempty digest differs
         from the majority's in two consecutive rounds. `on_encoded` is called before the commit is applied, and only
-        once the upload has ended, so that it takes no CPU time from the upload.
+        once the upload has ended, so that it takes no CPU time from the upload. `last_round_setup_seconds` is the
+        extra time that the caller needs before the steps of the run's last round, whose deadline then allows for it.
         """
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
@@ -283,7 +285,8 @@ class ArrayWorker:
         sample = None
         if not self._is_superseded():
             self.arrays.record_work(current, step_count, learning_rate_sums)
-            header = self._create_header(current, step_count, train_seconds, schedule_digest)
+            extra_seconds = last_round_setup_seconds if current.schedule_round + 2 == self.config.run.rounds else 0.0
+            header = self._create_header(current, step_count, train_seconds, extra_seconds, schedule_digest)
             header = replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count, replay=replay)
             header = replace(header, metrics=metrics or {}, average_keys=self.arrays.average_keys)
             sample = self._upload_until_commit(header, stopped_at, on_encoded)
@@ -436,7 +439,7 @@ class ArrayWorker:
         return announcement.head.round > self.verified_commit.round or announcement.failure is not None
 
     def _create_header(
-        self, current: Round, step_count: int, train_seconds: float, schedule_digest: str
+        self, current: Round, step_count: int, train_seconds: float, extra_seconds: float, schedule_digest: str
     ) -> ContributionHeader:
         compute_seconds = train_seconds * current.local_steps / max(step_count, 1)
         compute_seconds += self._pauses.predict_paused_seconds(current.local_steps)
@@ -447,7 +450,7 @@ class ArrayWorker:
             nonce=secrets.token_hex(8),
             steps=step_count,
             train_seconds=train_seconds,
-            projected_seconds=self._timer.project_round_seconds(compute_seconds),
+            projected_seconds=self._timer.project_round_seconds(compute_seconds + extra_seconds),
             paused_seconds=self._pauses.paused_seconds,
             schedule_digest=schedule_digest,
         )

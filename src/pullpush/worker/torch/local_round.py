@@ -44,6 +44,7 @@ class LocalWork:
     clipped_step_count: int
     actual_rate_sums: dict[str, float]
     """The sums without that floor, for the metrics."""
+    last_round_setup_seconds: float
 
 
 class LocalRound:
@@ -255,7 +256,8 @@ class LocalRound:
         rate_sums = self._steps.get_learning_rate_sums()
         floored_sums = self._steps.floor_rate_sums(rate_sums)
         digest = self._schedule.compute_digest()
-        return LocalWork(step_count, floored_sums, digest, report, clipped_step_count, rate_sums)
+        search_seconds = self._transfer.averages.search_seconds
+        return LocalWork(step_count, floored_sums, digest, report, clipped_step_count, rate_sums, search_seconds)
 
     def encode_upload(self, work: LocalWork) -> list[Bytes]:
         """Returns the slices that `ArrayWorker.finish_round` would upload, for a caller that has no `ArrayWorker`."""

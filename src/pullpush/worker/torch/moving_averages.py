@@ -203,6 +203,8 @@ class MovingAverages:
         self._batch_count = 0
         self._call_count = 0
         self._next_search_at = 0.0
+        self.search_seconds = 0.0
+        """The duration of the newest search for copies. The run's last round begins with one."""
         model_ids = set(map(id, model.parameters()))
         wrapped = [
             tensor for part in model.modules() if isinstance(part, AveragedModel) for tensor in part.parameters()
@@ -245,7 +247,8 @@ class MovingAverages:
             sources = {id(pair.source): pair.source for follower in self._followers for pair in follower.pairs}
             self._start_traces = {key: _Trace(source.detach) for key, source in sources.items() if source.requires_grad}
             self._record_start(0)
-        self._next_search_at = started_at + (time.monotonic() - started_at) / _SEARCH_TIME_FRACTION
+        self.search_seconds = time.monotonic() - started_at
+        self._next_search_at = started_at + self.search_seconds / _SEARCH_TIME_FRACTION
 
     def begin_pause(self) -> None:
         """Call when the model has got the committed model, toward which the script may update a copy between epochs."""

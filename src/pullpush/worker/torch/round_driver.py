@@ -64,6 +64,7 @@ class RoundDriver:
             clipped_step_count=work.clipped_step_count,
             replay=claim,
             metrics=self.metrics.take_means(work.actual_rate_sums, work.step_count),
+            last_round_setup_seconds=work.last_round_setup_seconds,
             on_encoded=self._prepare_next_round,
         )
         self._local_round.apply_outcome(outcome)
