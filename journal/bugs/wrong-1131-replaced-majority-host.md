@@ -20,6 +20,8 @@ The old machine sees the same in two histories: host b is down, or host b commit
 **The membership.** At first, such a machine's leader still served its outdated membership, because refusing every read would block the edit that removes a lost second host. The two uses now have two routes. `get_membership`, and a change that changes nothing, need a reply from a second host, like the head. The base of a change or a revocation needs none, since the write that follows needs that host or removes it.
 That costs those reads one more round trip, and they fail while the second host is down, in these layouts only.
 
+**A host that was just added.** The reader took the hosts from the head's membership, so it needed no second host between an addition and the next round, in which a replacement could commit with that host. It now takes them from the server list if that is newer. So `get_head` fails from the addition until the added replica has started. This was found by reading; `tests/cli/test_absent_added_replica.py` shows it.
+
 **Limit.** Such a leader still gives its round to a worker, which cannot commit there. Refusing the worker would make `status` report missing workers in place of the missing replica.
 
 **Test.** `test_host_with_most_replicas_does_not_name_the_head_alone` in `tests/cli/test_majority_host.py`.

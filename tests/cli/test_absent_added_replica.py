@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.clusters import start_array_cluster
+from pullpush import Client
 from pullpush.config import RunSettings
 from pullpush.launcher.deploy.file_submission import record_cluster_file, submit_cluster_file
 from pullpush.server.replica.membership_register import read_register_state
@@ -55,5 +56,7 @@ def test_added_replica_is_removed_while_a_change_by_the_leader_waits_for_it(clus
     add_absent_replica(cluster, "replica-8", cluster.config.servers["replica-0"].host)
     add_absent_replica(cluster, "replica-9", SPARE_HOST)
     wait_until(has_begun_cleanup)
+    with Client(cluster.config.path) as client:  # WRONG-1131: a replacement of this host could commit with replica-9.
+        wait_until(lambda: not client.find_last_committed()[1])
     remove_added_replica(cluster)
     assert commit_round(cluster) == 2

@@ -21,7 +21,7 @@ class WriteQuorum(ReplicaSets):
 
     @classmethod
     def from_servers(
-        cls, replica_sets: ReplicaSets, config: Config, server_list: ServerList, *memberships: Membership
+        cls, replica_sets: ReplicaSets, config: Config, server_list: ServerList, *memberships: Membership | ServerList
     ) -> "WriteQuorum":
         """Returns the quorum of `replica_sets`. `server_list` gives the hosts of removed replicas that still vote.
 

@@ -32,7 +32,9 @@ def list_required_witnesses(view: ReplicaView, config: Config) -> list[str]:
     head = view.newest_head
     if not (head and head.membership) or head.commit.is_final:
         return []
-    quorum = WriteQuorum.from_servers(view.replica_sets, config, view.server_list, head.membership)
+    # The second host may have been added since the head.
+    committed = view.server_list if view.server_list.position > head.membership.position else head.membership
+    quorum = WriteQuorum.from_servers(view.replica_sets, config, view.server_list, committed)
     return quorum.list_required_peers(view.current_statuses)
 
 
