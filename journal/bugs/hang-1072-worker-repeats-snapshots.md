@@ -28,9 +28,13 @@ A replay of deleted rounds fails at its first request, and the snapshot follows.
 |---|---|
 | Always keep S more rounds | Every run pays for it, also the one whose disk is full. |
 | A replica keeps what an aggregator has read lately | It cannot know when the reader has finished, and a full disk would stay full. |
-| **Keep S more rounds while a reader has lost the race** | Chosen. A worker reports that its snapshot was deleted, which holds until it is sealed or disconnects. For a replica, its head shows it. A reader with f < 1 lags by at most I + S rounds, so that is enough. |
+| **Keep S more rounds while a reader has lost the race** | Chosen. A worker reports each second snapshot in a row, which holds until it is sealed or disconnects. For a replica, its head shows it. A reader with f < 1 lags by at most I + S rounds, so that is enough. |
+
+At first a worker reported only a deletion during the snapshot's own pass. In a run with I = 4 that pass succeeded, the next replay found its rounds deleted, and the worker never returned.
 
 A run that is paused while a current replica has a problem keeps nothing more, so a full disk can still be freed. My first condition was any pause, but an exchange of over 3 s shows as one, which is normal on the links in question. A hostile worker can hold those S rounds, and no more.
+
+**Results,** measured on one machine, once each. The worker of the first report trains again in round 21, four rounds after its pause. With I = 4, `--keep-rounds 1` and a pause of 13 rounds, it contributed to 21 of the next 60 rounds.
 
 **Cost.** A worker loses one attempt before the deletion waits for it, and another after a failover. `archive --keep-rounds` asks the leader once for each deletion. A model with frozen tensors is hashed once more at a join.
 

@@ -72,11 +72,15 @@ def test_worker_replays_rounds_across_a_snapshot_unless_the_snapshot_is_smaller(
             assert catch_up(paused) == [[], [1, 2, 3, 4, 5]]
             train_rounds(12)  # A snapshot has the bytes of eight aggregates, and the constants are in round 0.
             assert catch_up(paused) == [[16], [17]]
-        for value, expected_rounds in (1, [16]), (2, [0, 16]):
+            train_rounds(12)
+            assert client.get_status().superseded_workers == []
+            assert catch_up(paused) == [[28], [29]]
+            wait_until(lambda: client.get_status().superseded_workers == [1])
+        for value, expected_rounds in (1, [28]), (2, [0, 28]):
             downloads.clear()
             tensors = TENSORS | {"frozen": np.full_like(TENSORS["frozen"], value)}
             with ArrayWorker(tensors, path, specs=SPECS, index=1):
-                assert list_downloads() == [expected_rounds, [17]]
+                assert list_downloads() == [expected_rounds, [29]]
 
 
 class Site:

@@ -36,6 +36,8 @@ class CommittedModel:
         self._connection = connection
         self._consensus = consensus
         self._mark = mark
+        self._has_unused_snapshot = False
+        """Whether no contribution of this worker was committed since it began to load a snapshot."""
 
     def load_head(self, reply: JoinReply, tensors: Mapping[str, Array]) -> None:
         """Loads the last commit of `reply`. If `tensors` are the model of round 0, that need not be downloaded."""
@@ -52,6 +54,8 @@ class CommittedModel:
         """
         current = self.commit
         commits = [current, head]
+        if is_included:
+            self._has_unused_snapshot = False
         if (head.round - 1, head.parent_attempt) != current.id:
             reply = self._thread.run(self._connection.join_run(current.id))
             if reply.commits[0].round > current.round + 1:
@@ -75,9 +79,11 @@ class CommittedModel:
 
     def _load_snapshot(self, reply: JoinReply) -> None:
         while True:
+            if self._has_unused_snapshot:  # Retention would otherwise outrun this download as it did the previous one.
+                self._thread.run(self._connection.send_report(WorkerReport("superseded", reply.commits[-1].round)))
+            self._has_unused_snapshot = True
             with contextlib.suppress(SupersededError):
                 return self._download_snapshot(reply)
-            self._thread.run(self._connection.send_report(WorkerReport("superseded", reply.commits[-1].round)))
             reply = self._thread.run(self._connection.join_run(reply.commits[-1].id))
 
     def _download_snapshot(self, reply: JoinReply) -> None:

@@ -41,7 +41,7 @@ def create_status(
         revoked=sorted(revoked),
         remaining_seconds=None if round_seconds is None else round_seconds * (config.run.rounds - head.schedule_round),
         hosts=hosts,
-        superseded_workers=sorted(collector.fleet.superseded),
+        superseded_workers=sorted(collector.fleet.superseded & collector.fleet.connected),
         slow_servers=collector.links.avoided,
         membership_problem=membership_problem,
     )
