@@ -59,9 +59,10 @@ def select_weightless(
     their weight as the quorum needs. They are audited first, and a mismatch or a retirement ends this exemption.
     """
     standings = copy_table(state.standings, max(claims, default=0) + 1)
-    weightless = {worker for worker in claims if standings.statuses[worker] > Status.SUSPENDED}
+    statuses = standings.statuses.tolist()  # NumPy takes 10 microseconds to compare a scalar with an enum member.
+    weightless = {worker for worker in claims if statuses[worker] > Status.SUSPENDED}
     invalid = _find_invalid(state, round_number, claims)
-    suspended = invalid.union(worker for worker in claims if standings.statuses[worker] == Status.SUSPENDED)
+    suspended = invalid.union(worker for worker in claims if statuses[worker] == Status.SUSPENDED)
     suspended = (suspended | (claims.keys() & withholding)) - weightless
     exempt_count = max(quorum - (len(claims) - len(weightless) - len(suspended)), 0)
     failure_counts = standings.missing_state_counts + standings.correction_failure_counts
