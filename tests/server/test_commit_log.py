@@ -7,7 +7,6 @@ import random
 import re
 import secrets
 import signal
-import zlib
 
 import msgspec
 import pytest
@@ -21,6 +20,7 @@ from pullpush.protocol.records import Commit, Record, SealedContribution
 from pullpush.server.commit_log import etcd as etcd_log
 from pullpush.server.commit_log import sqlite as sqlite_log
 from pullpush.server.commit_log.etcd_keys import HEAD_KEY, encode_base64
+from pullpush.server.commit_log.interface import encode_head
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
 from tests.cli.commands import wait_until
@@ -86,6 +86,7 @@ async def check_random_operations(log, seed):
             if is_swapped:
                 records.append(record)
         assert await log.read_head() == records[-1]
+        assert await log.read_state() == (records[-1], set(), None)
     assert len(records) > 20
 
 
@@ -141,7 +142,7 @@ def test_head_that_is_damaged_on_one_etcd_member_is_read_from_another(etcd_clust
     config = etcd_cluster.config
     record = create_record(None, "1-ab")
     path = config.get_data_directory("etcd-0") / "member/snap/db"
-    value = zlib.compress(msgspec.json.encode(record))
+    value = encode_head(record)
 
     async def write_head():
         async with open_etcd_log(config) as log:

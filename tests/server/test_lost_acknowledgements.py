@@ -123,7 +123,7 @@ def test_cancelled_recovery_ends_although_a_read_fails_at_the_same_time(config):
             except asyncio.CancelledError:
                 raise UnavailableError("the connection was closed") from None
 
-        log = SimpleNamespace(**dict.fromkeys(("read_head", "read_revoked", "read_failure"), fail_when_cancelled))
+        log = SimpleNamespace(read_state=fail_when_cancelled)
         task = asyncio.create_task(recover_run(config, log, None, SimpleNamespace(read_view=fail_when_cancelled), 1))
         await has_started.wait()
         task.cancel()

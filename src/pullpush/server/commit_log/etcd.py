@@ -47,6 +47,7 @@ from pullpush.transport.etcd_client import EtcdClient
 
 _HEDGE_SECONDS = 0.4
 _MAX_ATTEMPT_COUNT = 8
+_REVOKED_RANGE = {"key": encode_base64(REVOKED_PREFIX), "range_end": encode_base64(REVOKED_PREFIX + "~")}
 
 _ReplyCheck = Callable[[dict[str, Any]], object]
 
@@ -54,6 +55,24 @@ _ReplyCheck = Callable[[dict[str, Any]], object]
 def _compare_revision(key: str, revision: int) -> dict[str, Any]:
     """Returns a transaction's condition on the revision of `key`. Revision 0 means that the key does not exist."""
     return {"key": key, "target": "MOD", "mod_revision": revision}
+
+
+def _join_ranges(*ranges: dict[str, str]) -> dict[str, Any]:
+    """Returns a linearizable read of all `ranges`. It takes one round trip, and concurrent requests take two."""
+    return {"success": [{"request_range": bounds} for bounds in ranges]}
+
+
+def _list_ranges(reply: dict[str, Any]) -> list[dict[str, Any]]:
+    return [response["response_range"] for response in reply["responses"]]
+
+
+def _decode_revocations(reply: dict[str, Any]) -> set[Revocation]:
+    words = [word for entry in reply.get("kvs", []) for word in b64decode(entry["value"]).decode().split(",")]
+    return set(map(decode_revocation, words))
+
+
+def _decode_failure_reply(reply: dict[str, Any]) -> RunFailure | None:
+    return decode_failure(b64decode(reply.get("kvs", [{}])[0].get("value", "")))
 
 
 def _decode_head_reply(reply: dict[str, Any]) -> Record | None:
@@ -144,15 +163,20 @@ class EtcdLog(CommitLog):
         """
         return [_compare_revision(LEADER_KEY, epoch), {"key": LEADER_KEY, "target": "LEASE", "lease": self._lease_id}]
 
-    async def _select_cluster(self) -> None:
+    async def _select_cluster(self) -> dict[str, str]:
+        """Sets `cluster_id` and `registered_id`, and returns the leader key's entry in that cluster."""
+
         def check_current(reply: dict[str, Any]) -> None:
-            if self.newest_id.supersedes(decode_log_id(reply)):
+            if self.newest_id.supersedes(decode_log_id(_list_ranges(reply)[0])):
                 raise UnavailableError("the members that answer are in a cluster that was replaced")
 
         self.cluster_id = ""
-        reply = await self._post("kv/range", {"key": LOG_ID_KEY}, check_current)
+        reply = await self._post("kv/txn", _join_ranges({"key": LOG_ID_KEY}, {"key": LEADER_KEY}), check_current)
+        log_id, leader = _list_ranges(reply)
         self.cluster_id = reply["header"]["cluster_id"]
-        self.registered_id = decode_log_id(reply)
+        self.registered_id = decode_log_id(log_id)
+        entry: dict[str, str] = leader.get("kvs", [{}])[0]
+        return entry
 
     async def read_witness_head(self, log_id: LogId) -> Record | None:
         """Reads a majority: a member with a damaged key skips swaps, and a lone member may have been replaced."""
@@ -214,20 +238,16 @@ class EtcdLog(CommitLog):
 
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
         lease_seconds = self.lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
-        read_leader = functools.partial(self._post, "kv/range", {"key": LEADER_KEY})
         grant_lease = functools.partial(self._post, "lease/grant", {"TTL": lease_seconds})
-        # The requests are concurrent, and include the grant if the last leader is lost. That shortens a takeover.
-        calls: list[Any] = [self._select_cluster(), read_leader()]
-        if self._leader_value in map(encode_base64, lost):
+        calls: list[Any] = [self._select_cluster()]
+        if self._leader_value in map(encode_base64, lost):  # Saves a takeover one round trip.
             calls.append(grant_lease())
-        _, *replies = await gather_all(calls)
-        if any(reply["header"]["cluster_id"] != self.cluster_id for reply in replies):
-            replies = [await read_leader()]
-        entry = replies[0].get("kvs", [{}])[0]
+        entry, *grants = await gather_all(calls)
         self._leader_value = entry.get("value", "")
         if entry and entry["value"] not in map(encode_base64, (name, *lost)) and not await self._is_overdue(entry):
             return None
-        self._lease_id = (replies[1] if replies[1:] else await grant_lease())["ID"]
+        is_granted = grants and grants[0]["header"]["cluster_id"] == self.cluster_id
+        self._lease_id = (grants[0] if is_granted else await grant_lease())["ID"]
         transaction = {
             "compare": [_compare_revision(LEADER_KEY, int(entry.get("mod_revision", 0)))],
             "success": [{"request_put": {"key": LEADER_KEY, "value": encode_base64(name), "lease": self._lease_id}}],
@@ -250,10 +270,23 @@ class EtcdLog(CommitLog):
 
     async def read_head(self) -> Record | None:
         reply = await self._post("kv/range", {"key": HEAD_KEY})
+        return self._decode_member_head(reply["member"], reply)
+
+    async def read_state(self) -> tuple[Record | None, set[Revocation], RunFailure | None]:
+        request = _join_ranges({"key": HEAD_KEY}, _REVOKED_RANGE, {"key": FAILURE_KEY})
+        reply = await self._post("kv/txn", request, lambda reply: _check_revocations(_list_ranges(reply)[1]))
+        head, revoked, failure = _list_ranges(reply)
+        return (
+            self._decode_member_head(reply["member"], head),
+            _decode_revocations(revoked),
+            _decode_failure_reply(failure),
+        )
+
+    def _decode_member_head(self, member: str, reply: dict[str, Any]) -> Record | None:
         try:
             return _decode_head_reply(reply)
         except IntegrityError as error:
-            self._damaged_name = reply["member"]
+            self._damaged_name = member
             raise UnavailableError(f"{self._damaged_name} holds a damaged head ({error}); restart it") from None
 
     async def swap_head(self, epoch: int, expected: Record | None, record: Record) -> bool:
@@ -276,10 +309,7 @@ class EtcdLog(CommitLog):
         return any(entry["value"] == head_id for entry in reply["responses"][0]["response_range"].get("kvs", []))
 
     async def read_revoked(self) -> set[Revocation]:
-        bounds = {"key": encode_base64(REVOKED_PREFIX), "range_end": encode_base64(REVOKED_PREFIX + "~")}
-        entries = (await self._post("kv/range", bounds, _check_revocations)).get("kvs", [])
-        words = [word for entry in entries for word in b64decode(entry["value"]).decode().split(",")]
-        return set(map(decode_revocation, words))
+        return _decode_revocations(await self._post("kv/range", _REVOKED_RANGE, _check_revocations))
 
     async def add_revoked(self, epoch: int, revocations: Set[Revocation]) -> None:
         # All revocations share one key, since a transaction has at most 128 operations.
@@ -290,8 +320,7 @@ class EtcdLog(CommitLog):
             raise UnavailableError(f"the commit log refused a revocation from epoch {epoch}")
 
     async def read_failure(self) -> RunFailure | None:
-        entry = (await self._post("kv/range", {"key": FAILURE_KEY})).get("kvs", [{}])[0]
-        return decode_failure(b64decode(entry.get("value", "")))
+        return _decode_failure_reply(await self._post("kv/range", {"key": FAILURE_KEY}))
 
     async def write_failure(self, epoch: int, failure: RunFailure) -> None:
         put = {"request_put": {"key": FAILURE_KEY, "value": encode_base64(encode_failure(failure))}}

@@ -152,6 +152,10 @@ class CommitLog(ABC):
     async def add_revoked(self, epoch: int, revocations: Set[Revocation]) -> None:
         """Stores `revocations`, a nonempty set, in one write. Raises UnavailableError unless `epoch` leads."""
 
+    async def read_state(self) -> tuple[Record | None, set[Revocation], RunFailure | None]:
+        """Returns the results of `read_head`, `read_revoked` and `read_failure`."""
+        return await self.read_head(), await self.read_revoked(), await self.read_failure()
+
     @abstractmethod
     async def read_failure(self) -> RunFailure | None:
         """Returns the last argument of `write_failure`, which may belong to an earlier round."""

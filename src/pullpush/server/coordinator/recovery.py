@@ -127,10 +127,8 @@ async def recover_run(
         return bool(membership and membership.servers) and view.has_majority() and not has_conflicting_heads
 
     while True:
-        reads = asyncio.gather(
-            source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked(), log.read_failure()
-        )
-        view, logged, revoked, logged_failure = await wait_for_future(reads)
+        reads = asyncio.gather(source.read_view(is_enough=is_conclusive), log.read_state())
+        view, (logged, revoked, logged_failure) = await wait_for_future(reads)
         if not (is_registered := is_log_registered(log, view)):
             view = await fence_earlier_logs(log, source)
         view = ReplicaView(config, view.statuses, logged)
