@@ -42,3 +42,20 @@ every second, held nothing, and postponed the seal for ever. Only the loss of on
 ## Later
 
 The deadline now follows the fastest tenth, within 4% of the median, and workers stop in turn: see staggered-stops.md.
+
+## Does the deadline take steps from equally fast workers?
+
+A trial on a loaded machine kept 83% of its steps. Measured on one machine, with three equal workers under `pullpush run`:
+
+| Workload | Steps kept | Where they were lost |
+|---|--:|---|
+| Steps of 22 ms that mostly sleep, H = 50 | 100% in rounds 2 to 6 | The last round had 46 of 50. |
+| Steps of 2 ms, H = 10 | 100% in rounds 2 to 6 | The last round had 1 of 10. |
+| Steps that compute, H = 500, on cores whose speed varied by 10% between rounds | 98.5% | 9% in the one round that followed the fastest |
+
+**The last round was a defect.** It begins with a search of the heap for copies of the model, 0.2 s here, which the round before does not have. Each worker now adds its newest search's time to the projection for that round (`tests/pytorch/test_last_round_deadline.py`).
+The deadline of round 3 also lacked the time to apply a commit, since a sample of 0 won the median of two.
+
+**The rest is the formula.** A round in which the whole fleet is more than 1% and 0.1 s slower than in the one before loses the difference, and so does a worker that starts round 1 late.
+Projecting the slower of the newest round and the median of three would lose less, but would move the reference's deadline by about 0.1 s, for which its fast workers would idle (computed).
+Workers could instead revise their projections during the round. That was not built.
