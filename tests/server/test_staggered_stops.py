@@ -182,6 +182,13 @@ def test_projected_deadline_limits_the_steps_that_the_first_position_loses(clock
     assert timer.project_round_seconds(15.0) - lead_seconds == pytest.approx(0.88 * 15, abs=1e-3)
 
 
+def test_queue_at_one_aggregator_is_not_taken_for_a_slow_uplink(clock):
+    timer = RoundTimer(is_staggered=True)
+    for _ in range(3):
+        timer.finish_round(UploadSample(1.5, 1.0, 2.0, unqueued_seconds=0.1), is_late=False)
+    assert find_stop_time(clock, timer, 0.0) - find_stop_time(clock, timer, 1.0) == pytest.approx(1.8, abs=1e-3)
+
+
 def test_spread_does_not_grow_if_only_the_uplinks_are_slow(clock):
     for stops, _ in simulate_site(clock, [0.01] * 30, uplink_seconds=1.0):
         assert np.ptp(stops) <= 0.5

@@ -12,6 +12,7 @@ import pytest
 from pullpush.concurrency import Signal
 from pullpush.errors import RefusedError
 from pullpush.protocol.messages import Placement
+from pullpush.worker.round_timer import UploadSample
 from pullpush.worker.uploader import Uploader
 from tests.server.builders import create_header
 
@@ -66,8 +67,10 @@ def test_new_leader_causes_an_upload_only_if_the_aggregator_dropped_the_slice(
     assert connection.transport.request.call_count == expected_count
 
 
-def test_cancelled_upload_reports_its_acknowledged_bytes():
+def test_cancelled_upload_reports_its_acknowledged_bytes(monkeypatch):
     """HANG-1071"""
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr("pullpush.worker.uploader.time", clock)
     connection = mock.MagicMock(error=None, site="a", changed=Signal())
     names = ["aggregator-0", "aggregator-1"]
     connection.get_placement.return_value = Placement({"a": names}, names, dict.fromkeys(names, "a"))
@@ -76,6 +79,7 @@ def test_cancelled_upload_reports_its_acknowledged_bytes():
     async def request(name, *arguments, **options):
         if name == names[1]:
             await asyncio.Future()
+        clock.now += 3.0
         yield SimpleNamespace(read=mock.AsyncMock(return_value=msgspec.msgpack.encode(0.5)))
 
     async def upload_first_slice():
@@ -88,5 +92,4 @@ def test_cancelled_upload_reports_its_acknowledged_bytes():
         assert all(upload.cancel() for upload in uploads)
         return await uploader.measure_contribution(0.0)
 
-    sample = asyncio.run(upload_first_slice())
-    assert (sample.acknowledged_fraction, sample.window_seconds) == (0.75, 0.5)
+    assert asyncio.run(upload_first_slice()) == UploadSample(3.0, 0.75, 0.5, unqueued_seconds=4.0)

@@ -42,6 +42,8 @@ class UploadSample(NamedTuple):
     """The fraction of the contribution's bytes that aggregators have acknowledged."""
     window_seconds: float | None
     """The longest upload window in the acknowledgements; None if there were none."""
+    unqueued_seconds: float = math.inf
+    """The time for all bytes at the rate of the fastest request, which no other aggregator's queue has delayed."""
 
 
 class RoundTimer:
@@ -54,6 +56,7 @@ class RoundTimer:
         self._setup_seconds = deque[float](maxlen=_SAMPLE_COUNT)
         self._upload_seconds = deque[float](maxlen=_SAMPLE_COUNT)
         self._window_seconds = deque([0.0], maxlen=_SAMPLE_COUNT)
+        self._unqueued_seconds = math.inf
         self._upload_position = 0.0
         self._miss_count = 0
         self._is_reserve_limited = True
@@ -86,6 +89,7 @@ class RoundTimer:
             return
         if sample.window_seconds is not None:
             self._window_seconds.append(sample.window_seconds)
+            self._unqueued_seconds = sample.unqueued_seconds
         if is_late:
             # A cancelled upload gives only a lower bound. It replaces the earlier samples, which would outvote it.
             seconds = sample.seconds / max(sample.acknowledged_fraction, 0.5)
@@ -128,7 +132,7 @@ class RoundTimer:
         window_seconds = min(statistics.median_low(self._window_seconds), MAX_WINDOW_UPLOAD_COUNT * max(samples))
         if self._is_staggered:
             # A measured window is the spread plus one upload, so slow uplinks would otherwise make it grow.
-            seconds = WINDOW_FACTOR * window_seconds - shortest_seconds
+            seconds = WINDOW_FACTOR * window_seconds - min(shortest_seconds, self._unqueued_seconds)
             seconds += min(median_seconds - shortest_seconds, window_seconds / 2)  # The queue that has remained.
             self._spread_seconds = max(seconds, MIN_SPREAD_FRACTION * window_seconds)
         # The spread removes as much queueing from the samples, and the last position waits for the rest of the window.

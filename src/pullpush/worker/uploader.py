@@ -1,6 +1,7 @@
 """Keeps the slices of a worker's contribution on their aggregators."""
 
 import asyncio
+import math
 import time
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ _MAX_DUPLICATE_RETRY_SECONDS = 5.0
 
 class _Acknowledgement(NamedTuple):
     received_at: float
+    request_seconds: float
     window_seconds: float
 
 
@@ -56,10 +58,15 @@ class Uploader:
         """Returns the progress of the current contribution, whose last local step ended at `stopped_at`."""
         acknowledgements = self._acknowledgements
         byte_count = sum(self._byte_counts[index] for index in acknowledgements)
-        fraction = byte_count / max(sum(self._byte_counts.values()), 1)
+        total_count = max(sum(self._byte_counts.values()), 1)
+        fraction = byte_count / total_count
         ended_at = max(entry.received_at for entry in acknowledgements.values()) if fraction == 1 else time.monotonic()
         window_seconds = max((entry.window_seconds for entry in acknowledgements.values()), default=None)
-        return UploadSample(ended_at - stopped_at, fraction, window_seconds)
+        seconds_per_byte = min(
+            (entry.request_seconds / self._byte_counts[index] for index, entry in acknowledgements.items()),
+            default=math.inf,
+        )
+        return UploadSample(ended_at - stopped_at, fraction, window_seconds, total_count * seconds_per_byte)
 
     async def upload_slice(self, header: ContributionHeader, index: int, payload: Bytes) -> None:
         """Uploads a slice, and again whenever its aggregator changes or drops it. Cancel it after the commit."""
@@ -106,10 +113,13 @@ class Uploader:
         while True:
             retry_seconds = _UPLOAD_RETRY_SECONDS
             try:
-                async with self._slots.hold(name), transport.request(name, path, payload, headers=headers) as response:
-                    window_seconds = msgspec.msgpack.decode(await response.read(), type=float)
+                async with self._slots.hold(name):
+                    started_at = time.monotonic()
+                    async with transport.request(name, path, payload, headers=headers) as response:
+                        window_seconds = msgspec.msgpack.decode(await response.read(), type=float)
+                now = time.monotonic()
                 self._set_refusal(None)
-                self._acknowledgements.setdefault(index, _Acknowledgement(time.monotonic(), window_seconds))
+                self._acknowledgements.setdefault(index, _Acknowledgement(now, now - started_at, window_seconds))
                 self._connection.changed.notify()
                 return
             except RefusedError as error:
