@@ -42,6 +42,7 @@ def run_with_term(config, scenario):
             await scenario(term)
         finally:
             await service.transport.close()
+            await service._log._client.aclose()
 
     asyncio.run(run_scenario())
 
