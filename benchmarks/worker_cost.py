@@ -137,8 +137,13 @@ def measure_steps(options):
                 function()
                 times.append(time.thread_time())
             rows.append((times[1] - times[0], times[2] - times[1], times[3] - times[2] - (times[1] - times[0])))
-    names = "plain_milliseconds", "added_between_steps_milliseconds", "added_in_step_milliseconds"
-    return {name: 1000 * statistics.median(column) for name, column in zip(names, zip(*rows, strict=True), strict=True)}
+    plain_times, between_times, added_times = zip(*rows[1:], strict=True)
+    return {
+        "plain_milliseconds": 1000 * statistics.median(plain_times),
+        # The mean, since a worker does a part of this work once in several steps.
+        "added_between_steps_milliseconds": 1000 * statistics.fmean(between_times),
+        "added_in_step_milliseconds": 1000 * statistics.median(added_times),
+    }
 
 
 def main():

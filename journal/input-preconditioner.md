@@ -78,3 +78,44 @@ A compiled graph does not call hooks that were added later, so the measurement r
 
 Measured on one CPU core with ResNet-50, batches of 32 and 54 layers: the measurement takes as long as 2.2 steps per round, and less memory than a step. The transformation takes 0.3% of a step on images of 224 x 224, and 3.2% on 64 x 64.
 On a GPU it adds about three kernel launches per layer and step, and a wait per layer and round; that has not been measured.
+
+## Off the critical path
+
+Until release 0.7.0 each round began with the measurement. With ResNet-50 on 32 x 32 images that took 1.3 s on one core, and 1.7 s of an idle time of 4.1 s on 256 separate machines. The forward pass was a third of it, and the subspace iteration and `unfold` most of the rest.
+
+A worker now measures the parent commit between its upload and the commit, in every round up to round 4, then in every 4th, from round 64 in every 8th, and from round 128 in every 16th. `get_source_round` has that schedule, and the simulator calls it too.
+
+### What each option loses
+
+Simulated with 20 workers and the rule `mean`, on seeds 0 to 7 or 0 to 9. Each figure is the mean change of accuracy in points against a measurement before every round, paired by seed, with its standard error.
+
+| Option | `mixture`, two classes per worker, 60 x 50 | `cnn`, 60 x 50 |
+|---|--:|--:|
+| One round old, in every round | -0.03 (0.05) | |
+| The same with 64 samples; with 32 | -0.61 (0.10); -2.17 (0.16) | |
+| **One round old, in every 4th round** | -0.21 (0.04) | +0.02 (0.10) |
+| The same in 64 rounds, which take less time than 60 did | +0.95 (0.04) | +0.54 (0.09) |
+| In every 4th round, with 256 samples | +0.16 (0.07) | |
+| In every 8th round; on `cnn` with at most 1,024 rows and six seeds | -0.57 (0.11) | -0.02 (0.13) |
+
+With 400 rounds of the first task, every 4th round gives +0.08 (0.14), and the growing interval +0.10 (0.15). With 12 x 200 of `cnn`, every 4th round gives -0.01 (0.14), on six seeds and at most 1,024 rows.
+The row of 64 rounds assumes the reference's saving of 1.4 s in 16 s. A worker whose measurement was cheap, as on a GPU, gains no time, and keeps the loss of 0.2 points on short runs with sorted shards.
+
+I had expected fewer samples to be free, and age to cost. It is the other way round: the estimate's noise matters, since it also raises the 16th eigenvalue. A limit of 1,024 rows in place of 4,096 saved 0.15 s, but changed a known factor from 0.048 to 0.072, so it was dropped.
+
+### What it needed
+
+- **The directions are carried state,** 3.5 MB for ResNet-50. The alternative was to give auditors and restarted workers an older committed model, which neither holds.
+- **A forged state must gain little.** One forged state now lasts up to 16 rounds. So the state holds orthonormal directions and factors from 0.01 to 1, which an import checks: a forger can choose which 16 directions of a layer to shrink, and cannot enlarge or reverse a gradient.
+  The state's round must fit the schedule, or the worker measures anew, and a replay from a cleared state measures anew too. No attack was simulated against this.
+- **The module holds the local model during the wait,** so the pass runs on a copy of the committed values. Views would save 4 bytes per parameter for a second, but a forward pass that writes to a weight would then damage the committed model.
+- **The pass has its own seeds,** since it now follows the script's last step, after which logging code may have drawn numbers.
+- `Tensor.unfold` replaces `nn.functional.unfold`, which took 0.19 s.
+
+### Results, and what remains
+
+From the commit to the next step, a worker's median CPU time went from 1,206, 1,250 and 1,032 ms to 116, 111 and 117 (measured on one machine, alternated).
+On 256 separate machines, the median from the verified model to the next step went from 1.5 s to 0.09 s, and the one measurement in that run delayed the mean worker by about 0.16 s. A wait that is shorter than the measurement, about 1 s here, will delay the round by the difference.
+
+A worker still measures before a round, from the newest commit, in its process's first round, after an audit's reset, and after it has missed a measurement. In that run 0.4 to 4% of the workers took about 2 s of CPU time there in each round, probably for that reason.
+A worker with several ranks always measures before the round, on the same schedule, because its forward pass may need all ranks.

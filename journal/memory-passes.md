@@ -141,3 +141,25 @@ On this machine a pass costs 7 ms per 100 MB that it touches, and BLAKE3 32 ms w
 | Total | | 153 | 219 |
 
 The first four were timed on a loaded machine, so the total is within 1.5 times the floor. The floor is above the aim of 100 ms. Only the device can remove passes, and the hash must stay on the host.
+
+## Release 0.8.0: what is left between the rounds
+
+The preconditioner's measurement has [moved into the wait](input-preconditioner.md#off-the-critical-path) after all. The first stage of an audited state now starts only when every slice is acknowledged: on separate machines it had used 0.28 s of a worker's one core, partly during the upload.
+The last round stages nothing. The samples of the parameters take one transfer from the device in place of one for each tensor, which gains nothing measurable on a CPU.
+
+An audited worker of ResNet-50, from a sampling profile on one loaded machine. Without the profiler, on a quieter one, the two intervals took 46 to 55 ms and 111 to 117 ms of CPU time.
+
+| Interval | Item | ms |
+|---|---|--:|
+| From the last step to the encoded update | Subtract and encode, which overlaps the upload of the earlier slices | 40 |
+| | BatchNorm's statistics | 30 |
+| | The checks of the module | 12 |
+| From the commit to the next step | Decode, drift correction and outer step | 52 |
+| | Model hash | 34 |
+| | The next start | 18 |
+| | BatchNorm, the module's checks and the state's export, in about 30 pieces of at most 5 ms | 60 |
+
+**The limit of 0.06 s after the commit is missed by a factor of two.** The three passes alone exceed it, and the first runs at the memory's rate. The start cannot join the outer step, since the push needs the deviation's whole norm. None of them can precede the commit without 8 to 16 more bytes per parameter.
+
+Two costs remain as they were. The search for moving averages took 1.1 s on the separate machines, in a process's first two rounds, before the last round, and for 0.2% of the time.
+A disk that is slower than 300 MB a round still delays an audited worker, since any round's state may be picked; no slow disk was tested.

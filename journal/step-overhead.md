@@ -88,3 +88,38 @@ Both waits remain, since any replacement needs CUDA code that could not be run:
 
 On a CPU, a whole step of release 0.1.0 took 5% longer for ResNet-50, and 15 to 30% longer for the demo's tiny models (`python -m benchmarks.step_overhead`).
 For ResNet-50 the drift correction is 400 MB of memory traffic per step, for which a GPU with 1.5 TB/s needs 0.3 ms (computed). The host waits for the device about once in 32 steps.
+
+## Release 0.8.0
+
+The target was half of 881f67f's host time. **It is missed: the step adds 0.74 times as much, and 0.83 times with the preconditioner.** The machine's speed varied by half between runs, so the table gives the added time as a fraction of the plain step, which took 9 to 21 ms. Measured on one machine, alternated three times.
+
+| | 881f67f | Now |
+|---|--:|--:|
+| Without the preconditioner | 0.65, 0.65, 0.66 | 0.50, 0.48, 0.46 |
+| With it | 0.50, 0.55, 0.51 | 0.42, 0.45, 0.42 |
+
+The second row has a slower plain step, since `worker_cost` leaves oneDNN on. A run of four rounds gave the same model hash as release 0.7.0. Only the last bits of the clip's norm can differ, and they reach the weights only in a clipped step.
+
+| Change | Gain by itself in a sampling profile, ms |
+|---|--:|
+| The joined factors keep their memory and its 212 views from pass to pass. A pass returns them when its graph is freed. | 0.7 |
+| The outlier filter judges eight batches in a row, while its operators' code is in the caches. A batch that called no layer is skipped. | 0.5 |
+| The clip joins the short gradients before it takes norms. | 0.3 |
+| No conversion of a Python 1, no `Module.__getattr__`, one saved tensor in place of four, and no named tuple per layer | 0.5 |
+| The preconditioner skips a conversion to the same dtype. | 0.2 |
+
+The queue moves the work of up to seven batches to the end of a round: about 4 ms each for the full ResNet-50 on a CPU.
+
+### What stands in the way
+
+The probe's layers were replaced by the least code that each form needs, with no join, no guard and no statistics (one machine, two runs; the plain step took 12 and 15 ms).
+
+| Form of a layer | Added, ms | Why it is not used |
+|---|--:|---|
+| A Python autograd function, as now | 1.8, 2.2 | |
+| Native autograd, with a Python hook for the backward `addcmul_` | 1.1 | The join would need 106 outputs, which cost about half of the gain (estimated). |
+| Native autograd alone | 0.1, 0.3 | Three more operators per layer, and two more passes over the activations in the backward pass, which a GPU would pay for. |
+
+Of about 7 ms that remain, the layers take 3, the between-step work 1.5, the clip 1.1, the join 0.9 and the drift correction 0.5. Half of 881f67f's figure is 4.3 ms.
+By the profile, four paths for CPUs alone would reach it: native autograd for small inputs, one addition over the flat array for the correction, one norm over joined gradients, and a Numba kernel for the filter.
+Each would repeat existing logic, and none would shorten a GPU's step, for which the probe stands. So they were not built. A compiled autograd node would help both, but the project has no C++.

@@ -235,9 +235,12 @@ def test_forged_state_can_only_shrink_gradients(name, factor):
     preconditioner.import_state(state := preconditioner.export_state())
     with pytest.raises(ValueError, match=r"orthonormal|unknown"):
         preconditioner.import_state(state | {f"0.{name}": state.get(f"0.{name}", np.ones(1)) * factor})
+    with pytest.raises(TypeError):  # `CarriedState.load_into` would not catch an OverflowError.
+        preconditioner.import_state(state | {"round": np.array(np.inf)})
 
 
-def test_bases_of_a_state_expire_whatever_round_it_claims():
+@pytest.mark.parametrize(("measured_round", "last_round"), [(8, 13), (60, 65), (64, 73), (128, 145)])
+def test_bases_of_a_state_expire_whatever_round_it_claims(measured_round, last_round):
     preconditioner = Preconditioner(nn.Linear(8, 2), (8,))
-    preconditioner.measure_inputs(8)
-    assert list(filter(preconditioner.has_bases_for, range(1, 100))) == [9, 10, 11, 12, 13]
+    preconditioner.measure_inputs(measured_round)
+    assert list(filter(preconditioner.has_bases_for, range(1, 200))) == list(range(measured_round + 1, last_round + 1))

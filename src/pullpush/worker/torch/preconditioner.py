@@ -5,6 +5,7 @@ is a low-rank form of FOOF (Benzing, 2022, arXiv:2201.12250). It is off unless `
 only the script knows what its model accepts. Turn it on for skewed shards: journal/input-preconditioner.md.
 """
 
+import operator
 import random
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -25,8 +26,8 @@ _MIN_STEP_FACTOR = 0.01
 """The smallest factor on a direction's step, so that a layer whose inputs have a rank below RANK still trains."""
 _MAX_SQUARED_NORM = 1.005
 """The limit on the squared spectral norm of a state's directions. Below it, no gradient is enlarged or reversed."""
-_MEASUREMENT_INTERVAL = 4
-"""The rounds between two measurements. Longer intervals lose accuracy in short runs."""
+_MEASUREMENT_INTERVALS = {0: 1, 4: 4, 64: 8, 128: 16}
+"""The rounds between two measurements, from each round on. The early rounds change the model most."""
 _SAMPLE_COUNT = 128
 _MAX_ROW_COUNT = 4096
 _SUBSPACE_SIZE = 32
@@ -55,11 +56,10 @@ class _Spectrum(NamedTuple):
 def get_source_round(round_number: int) -> int:
     """Returns the round whose committed model gives the bases of round `round_number`.
 
-    It precedes the parent round, so that a worker can measure it while it waits for the parent's commit. The rounds
-    before the first interval are all measured, since they change the model most.
+    It precedes the parent round, so that a worker can measure it while it waits for the parent's commit.
     """
     newest = max(round_number - 2, 0)
-    return newest if newest < _MEASUREMENT_INTERVAL else newest - newest % _MEASUREMENT_INTERVAL
+    return newest - newest % max(interval for first, interval in _MEASUREMENT_INTERVALS.items() if first <= newest)
 
 
 def _draw_noise(*shape: int) -> Tensor:
@@ -254,7 +254,7 @@ class Preconditioner:
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """See `StateHolder`."""
-        self._measured_round, self.bases = int(state["round"]) if state else None, {}
+        self._measured_round, self.bases = operator.index(state["round"]) if state else None, {}
         self._spectra = {
             index: _import_spectrum(state[f"{index}.directions"], state[f"{index}.factors"], _get_fan_in(layer))
             for index, layer in enumerate(self._layers)
