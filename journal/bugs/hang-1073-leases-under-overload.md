@@ -12,7 +12,7 @@
 | 9920 | Seven terms and one round; the same | 49 rounds and no timeout |
 | 6300, with five replicas and `median` | Six terms and no round; the same | Still a timeout before the first fault; etcd was founded only after 37 s |
 
-The three runs that continued were stopped by hand after nine minutes, with rounds of 4 to 10 s, so their histories were not checked.
+The three runs that continued were stopped after nine minutes, with rounds of 4 to 10 s, so their histories were not checked.
 
 **Causes.**
 
@@ -27,6 +27,16 @@ The three runs that continued were stopped by hand after nine minutes, with roun
 2. A link's timeout has that factor, and doubles each time that one round loses the link to the same process.
 3. The read still returns after 2 s, but its request continues for up to 10 s, and the connection stays in the pool.
 4. The pin ends after three checks, 5 s apart, in which the last exchange was in time and all sites' aggregators reach each other. Each relapse doubles that count.
+
+**Afterwards,** on commit a8ccad5d, the five seeds ran one after another on four cores, much of the time beside other tests. None had a violation. The logged plan of 6300 is lost, so its options are those of its series.
+
+| Seed | 9300 | 9900 | 9904 | 9920 | 6300 |
+|---|--:|--:|--:|--:|--:|
+| Faults | 45 | 19 | 19 | 25 | 21 |
+| Rounds | 273 | 137 | 181 | 212 | 178 |
+
+A further load had 22 workers in three unequal sites, the largest behind saturated aggregators, and cut a site off five times at peak traffic, four times with the leader. The history checker found no violation in its 41 rounds.
+The longest round took 14.6 s instead of about 5, and the saturated site missed nine rounds after a cut of 20 s.
 
 **Wrong guesses.** The first reproduction failed in all five seeds for another reason: a fresh checkout has no compiled kernels, and over a hundred processes compiled them at once. Seed 9900 had also failed before its first fault, so that may have been its cause.
 The repeated requests to etcd looked like retries that add load. But a caller sends at most one every 0.4 s, which is less than its polling sends without load, so they were left alone.
