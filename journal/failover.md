@@ -138,3 +138,27 @@ Seconds added to the round, measured on one machine with 55 ms between sites, al
 
 Without latency, a frozen leader's host adds 2.2 s in each of three runs, a lost one 1.1 to 2.0, a lost aggregator 1.3 to 2.1, and a lost site 1.2 to 1.8. So the leader's target holds only without latency, and the earlier tables flattered it.
 In two traces of a lost host, the standbys knew after 0.9 s, but etcd had lost its leader too and answered only after 1.2 and 2.0 s. The reference job was not run again; by this gain, its 6.1 s would be about 5.5 (computed).
+
+## Fewer round trips
+
+The same fault and fleet (16 workers, 2 million parameters, 55 ms), traced by request on one machine. Each column is the fastest takeover of its version, in which a request to etcd took one round trip.
+
+| Phase, s | Before | Now | Change |
+|---|--:|--:|---|
+| Until a majority suspects the leader | 2.05 | 2.1 | A standby asks its peers as soon as it suspects. The gain, at most 0.1, was below the noise. |
+| The election | 0.24 | 0.12 | One transaction reads the log's id and the leader, and the lease is requested beside it. |
+| Recovery | 0.35 | 0.28 | One transaction reads the head, the revocations and the failure. The records are read beside the rule's state. |
+| The membership, twice | 0.12 | 0.12 | |
+| The stored failure | 0.08 | 0 | It is read with the head. |
+| The aggregators' first reports | 0.13 | 0.13 | They no longer [grow with the fleet](bugs/other-1070-failover-repeated-uploads.md). |
+| The repeated uploads | 0.08 | 0.08 | |
+| The exchange, which takes 0.31 in other rounds | 0.72 | 0.73 | An aggregator connects to a new owner during the uploads. These are too short here to hide a handshake, so no gain was seen. |
+
+The freeze added 4.1, 3.4 and 4.0 s to a round with 0.7.0, and **3.6, 3.2, 3.6 and 3.5 s** now. Each version had one run with those faults in sequence, and the history checker found no violation. The full-size job was not run.
+
+**The wrong guess** was that concurrent reads of etcd take one round trip. The first takes a read index, and the others wait for the next one. With concurrent requests the freeze still added 3.3 to 3.8 s.
+
+**What stands in the way of 2.5 s.** The silence alone takes 2.1 s, and it is the documented timeout. If the frozen host also led etcd, or etcd's new leader is in a third site, each of the four remaining requests takes two round trips or more; that added 0.4 to 0.7 s in three of four takeovers.
+New connections start with a small congestion window, which is the probable cause of the slower exchange.
+
+Promising on the standby's last polled statuses would save one read, 0.06 to 0.12 s. It was left out: those statuses can be 3 s old, and a coordinator of a replaced etcd cluster could then depose the true leader.

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.errors import RefusedError, UnavailableError
-from pullpush.launcher.local.local_cluster import list_replica_stores
 from pullpush.protocol import routes
 from pullpush.protocol.messages import PrepareReply, ReplicaStatus, RuleStateRequest, StateDelta
 from pullpush.protocol.records import AttemptId, SealedContribution
@@ -20,7 +19,7 @@ from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.rule_state import RuleState
 from pullpush.server.coordinator.state_sender import MIN_RELAYED_BYTES, StateSender
-from tests.cli.commands import wait_until
+from pullpush.storage.replica_source import ReplicaSource
 from tests.cli.test_stale_servers import wait_for_leader
 from tests.server.test_aggregator_links import open_transport
 from tests.server.test_history_order import RECORDS
@@ -105,10 +104,15 @@ def test_replica_outside_the_majority_fetches_the_delta_from_a_peer_unless_that_
 def test_replica_stores_the_delta_that_it_fetches_from_a_peer(tmp_path):
     async def relay_state(config):
         async with open_transport(config) as transport:
-            status = await transport.call("replica-0", routes.REPLICA_STATUS, 0)
+            source = ReplicaSource(transport)
+            async with asyncio.timeout(60):
+                view = await source.read_view(0)
+                while sum(status.head_round == 0 for status in view.ready.values()) < 3:
+                    await asyncio.sleep(0.1)
+                    view = await source.read_view(0)
 
             async def send_request(name, content):
-                request = RuleStateRequest(status.head, "attempt", content, status.promised)
+                request = RuleStateRequest(view.newest_head, "attempt", content, view.promised)
                 await transport.call(name, routes.PREPARE_FILTER, request)
 
             with pytest.raises(RefusedError, match="no delta of attempt"):
@@ -117,10 +121,6 @@ def test_replica_stores_the_delta_that_it_fetches_from_a_peer(tmp_path):
             await send_request("replica-1", "replica-0")
             return await transport.fetch("replica-1", routes.FILTER.get_path(1, "attempt", 0))
 
-    def has_first_round(store):
-        return store.find_last_round() == 0
-
     with start_array_cluster(tmp_path, {"weight": np.zeros(4, np.float32)}, RunSettings(rounds=3)) as cluster:
         wait_for_leader(cluster, lambda status: status.head)
-        wait_until(lambda: len(list(filter(has_first_round, list_replica_stores(cluster.config)))) == 3)
         assert asyncio.run(relay_state(cluster.config)).tobytes() == b"state"
