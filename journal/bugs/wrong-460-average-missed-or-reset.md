@@ -30,8 +30,8 @@ The heap stays unfrozen. Freezing it again would also freeze the objects created
 
 ## What stays open
 
-An undeclared average outside a module, list or dict of tensors is missed if it is more than four attributes or items away from every variable of the calling functions, or has another layout, such as transposed or JAX arrays.
+An undeclared average outside a module, list or dict of tensors is missed if it is beyond [the search's limits](wrong-1056-average-unknown-after-restart.md#what-stays-open), which no longer include a depth of four, or has another layout, such as transposed or JAX arrays. Any function of the weights can be averaged, so no list of layouts is complete.
 
 ## Tests
 
-tests/pytorch/test_average_recognition.py. `test_array_average_that_is_deep_within_other_objects_is_found` is the expected failure.
+tests/pytorch/test_average_recognition.py. `test_transposed_average_is_found` is the expected failure.

@@ -217,8 +217,24 @@ def test_undeclared_arrays_flat_vectors_and_rebuilt_containers_are_found():
         torch.testing.assert_close(torch.as_tensor(average).float(), expected, atol=1e-4, rtol=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-460: no variable is within four attributes of it")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-460: only the model's own layout is compared")
+def test_transposed_average_is_found():
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.02)
+    transposed = [parameter.detach().t().clone() for parameter in model.parameters()]
+
+    def train_batch():
+        take_step(model, optimizer)
+        for average, parameter in zip(transposed, model.parameters(), strict=True):
+            average.lerp_(parameter.detach().t(), 1 - DECAY)
+
+    averages = start_averages(model)
+    run_round(averages, model, train_batch)
+    assert averages.has_averages
+
+
 def test_array_average_that_is_deep_within_other_objects_is_found():
+    """WRONG-460"""
     model = create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.02)
     nested = [[[[[[flatten(model).numpy()]]]]]]
@@ -232,8 +248,8 @@ def test_array_average_that_is_deep_within_other_objects_is_found():
     assert averages.has_averages
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1056: no variable is within four attributes of it")
 def test_module_average_that_is_deep_within_other_objects_has_a_key():
+    """WRONG-1056"""
     model = create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.02)
     nested = [[[[[[copy.deepcopy(model)]]]]]]
@@ -241,6 +257,21 @@ def test_module_average_that_is_deep_within_other_objects_has_a_key():
     def train_batch():
         take_step(model, optimizer)
         interpolate(nested[0][0][0][0][0][0], model)
+
+    averages = start_averages(model)
+    run_round(averages, model, train_batch)
+    assert averages.list_keys()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1056: only a container's first items are named")
+def test_module_average_at_the_end_of_a_long_list_has_a_key():
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.02)
+    items = [*[None] * 64, copy.deepcopy(model)]
+
+    def train_batch():
+        take_step(model, optimizer)
+        interpolate(items[-1], model)
 
     averages = start_averages(model)
     run_round(averages, model, train_batch)

@@ -12,8 +12,8 @@ from typing import Any
 
 from torch import Tensor, nn
 
-_MAX_DEPTH = 4
-"""The most attributes and items after a variable, as in `self.trainer.callbacks.0.average`."""
+_MAX_DEPTH = 64
+"""The most attributes and items after a variable. It bounds the recursion of `Variable.get_value`."""
 _MAX_VARIABLE_COUNT = 20_000
 _MAX_ITEM_COUNT = 64
 """The most items to list of one container. These limits bound the time, since a variable may hold a whole dataset."""
