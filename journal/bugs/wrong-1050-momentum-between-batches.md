@@ -27,8 +27,22 @@ A call costs one more comparison of a float, and each batch one list and two Num
 
 `tests/pytorch/test_batch_norm_momentum.py` shows it.
 
+## A pass after which the loop restores the buffers
+
+That pass was still measured, which cost 22 points on strongly augmented inputs. A redirected call does not write the buffers, so the restoration changed nothing that the worker could see.
+
+| Option | Verdict |
+|---|---|
+| Read the buffers' version counter | It misses writes through `data`, and also counts DDP's broadcasts. |
+| Compare `num_batches_tracked` with the calls | Many loops restore only the mean and the variance. |
+| Mark the buffers in every call | It waits for the device in every step. |
+| **Mark them only in some batches** | Chosen. |
+
+In a watched batch, each call saves the layer's averages and raises its first variance by the last bit. If that value returns to an earlier one, the averages return too. The worker watches a round's first batch, and the whole round once it has seen a restoration.
+After a batch with another number of calls, it watches until that number occurs again, so a periodic pass is measured only once a round.
+
+With 53 layers, a watched batch costs 0.6 ms and three waits for the device per layer, and any other 2 µs (CPU time, measured on one machine). tests/pytorch/test_batch_norm_restoration.py shows it.
+
 ## What stays open
 
-A loop that saves the buffers before a pass and restores them after it still has that pass measured, which cost 22 points on strongly augmented inputs. A redirected call does not write the buffers, so the restoration changes nothing that the worker can see.
-Their version counter misses writes through `data`, and also counts DDP's broadcasts. Marking the buffers in each call would cost a wait for the device in each step. I built neither.
-The expected failure is `test_pass_after_which_the_loop_restores_the_buffers_is_not_measured`.
+A compiled call runs no Python and sets no marker, so its restoration is still missed. That is the expected failure `test_compiled_pass_after_which_the_loop_restores_the_buffers_is_not_measured`.

@@ -1,5 +1,6 @@
 """A batch that is far larger or smaller than the others harms neither the weights nor the BatchNorm buffers."""
 
+import contextlib
 from functools import partial
 
 import msgspec
@@ -7,6 +8,7 @@ import pytest
 import torch
 from torch import nn
 
+from harness.audited_runs import create_config
 from harness.torch_training import (
     PLAIN_AVERAGE,
     create_batches,
@@ -20,6 +22,7 @@ from harness.torch_training import (
 )
 from pullpush import Worker
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
+from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.gradient_clip import GradientClip
 from tests.inspection.commands import read_json, run_command
 from tests.pytorch.batch_norm_rounds import create_round, run_round
@@ -122,6 +125,29 @@ def test_zero_gradients_do_not_lower_the_limit_of_the_clip():
         parameter.grad = torch.tensor([value])
         clip.clip_gradients()
     assert parameter.grad == 1
+
+
+@pytest.mark.parametrize("cause", ["loss", "inputs", "run of inputs"])
+def test_rare_large_gradients_are_clipped_in_later_rounds_only_if_their_batches_are_outliers(tmp_path, cause):
+    """WRONG-1105. Each round restarts from the exported state."""
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(4, 8), nn.BatchNorm1d(8))
+    optimizer = torch.optim.SGD(model.parameters(), 0)
+    large_steps = range(25, 37) if cause == "run of inputs" else [25, 35]
+    state = None
+    for round_number in 1, 2, 3:
+        with contextlib.closing(BatchNormControl(model, optimizer, create_config(tmp_path))) as control:
+            if state:
+                control.import_state(state)
+            control.begin_round(create_round(round_number, 50), [0.0])
+            for step_index in range(50):
+                is_large = step_index in large_steps
+                model(torch.randn(256, 4) * (100 if is_large and cause != "loss" else 1))
+                model[1].bias.grad = torch.full([8], 1.0 if is_large else 1e-6)
+                control.begin_step()
+                control.review_batch(step_index + 1, True)
+            clipped_count, state = control.finish_round(50)[1], control.export_state()
+    assert clipped_count == (0 if cause == "loss" else len(large_steps))
 
 
 def test_run_of_clipped_steps_hardly_raises_the_limit():

@@ -1,20 +1,15 @@
 """Known bugs of the PyTorch worker. Each test states the expected behavior."""
 
-import contextlib
-import copy
 import subprocess
 import sys
 
 import pytest
 import safetensors.torch
-import torch
 from torch import nn
 
 from harness.torch_training import create_classifier, start_cluster
 from pullpush import Client
 from pullpush.launcher.topology import get_worker_environment
-from pullpush.worker.torch.batch_norm import FleetBatchNorm
-from tests.pytorch.batch_norm_rounds import create_round, run_round
 
 
 @pytest.mark.xfail(strict=True, reason="HANG-31: before `import pullpush`, a process group spans the workers")
@@ -32,18 +27,3 @@ def test_safetensors_loads_an_export_with_tied_tensors_strictly(tmp_path):
     with start_cluster(tmp_path, model, rounds=1, local_steps=1) as cluster, Client(cluster.config.path) as client:
         client.export(tmp_path / "export.safetensors", 0)
     safetensors.torch.load_model(model, tmp_path / "export.safetensors")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1050: restoring the buffers does not undo a pass")
-def test_pass_after_which_the_loop_restores_the_buffers_is_not_measured():
-    layer = nn.BatchNorm1d(4)
-
-    def take_step(_):
-        layer(torch.randn(256, 4))
-        state = copy.deepcopy(layer.state_dict())
-        layer(3 + torch.randn(256, 4))
-        layer.load_state_dict(state)
-
-    with contextlib.closing(FleetBatchNorm(layer, 10)) as batch_norm:
-        run_round(batch_norm, layer, create_round(1, 10), take_step)
-    assert layer.running_mean.abs().max() < 0.5

@@ -25,7 +25,7 @@ _MAX_QUEUED_COUNT = 8
 
 
 class BatchAverages:
-    """The moving averages of all layers, on the first layer's device. Only `read_moments` synchronizes with it."""
+    """The moving averages of all layers, on the first layer's device. Adding a batch does not synchronize with it."""
 
     def __init__(self, channels: ChannelMap, normalizers: Sequence[Normalizer]) -> None:
         self._normalizers = normalizers
@@ -40,6 +40,7 @@ class BatchAverages:
         self._recent_moments = template.new_full((RECENT_BATCH_COUNT, 2, len(template)), torch.nan)
         self._sums = template.new_zeros(5, len(template))
         self._queued_batches: list[tuple[Tensor, float, bool]] = []
+        self._judgments: list[tuple[Tensor, Tensor]] = []
         self.may_have_call = np.zeros(len(normalizers), np.bool_)
         """By layer: False only if `sums` has no call of the layer. Reading this array needs no device sync."""
         self._count_versions = [part.batch_count._version for part in normalizers]
@@ -102,6 +103,13 @@ class BatchAverages:
             is_current = np.arange(RECENT_BATCH_COUNT)[:, None, None] < sums[4, has_only_outliers]
             moments[:, has_only_outliers] = np.nanmedian(np.where(is_current, recent, np.nan), axis=0)
         return moments, sums[3] * np.isfinite(moments[0])
+
+    def take_outlier_flags(self) -> list[bool]:
+        """Returns whether each batch since the last call was an outlier in any layer. It waits for the device."""
+        self._add_queued_batches()
+        judgments, self._judgments = self._judgments, []
+        masks = [torch.stack(column) for column in zip(*judgments, strict=True)]
+        return (masks[0] != masks[1]).any(1).tolist() if masks else []
 
     def reset(self) -> None:
         """Discards the batches so far, except as the reference for outliers."""
@@ -179,6 +187,7 @@ class BatchAverages:
         is_valid = counts[0] == self._channel_counts
         is_agreeing = (2 * counts[1:] >= self._channel_counts).view(2, RECENT_BATCH_COUNT, -1).all(0)
         is_typical = is_valid & (is_agreeing.sum(0) >= MIN_AGREEING_COUNT)
+        self._judgments.append((is_valid, is_typical))
         return is_valid[self._layer_indices], is_typical[self._layer_indices]
 
 

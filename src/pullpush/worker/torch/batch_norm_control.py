@@ -27,6 +27,8 @@ from pullpush.worker.torch.tensors import get_learning_rate
 _MAX_UNMEASURED_ROUND_COUNT = 3
 """The rounds that a called layer may stay unmeasured. Its other callers can be late, or unfreeze it a round later."""
 _PREFIX = "control."
+_RARE_NORMS_NAME = "rare_gradient_norms"
+"""Absent from a state while all are zero."""
 
 
 @dataclass
@@ -67,6 +69,9 @@ class BatchNormControl:
             self._fleet.statistics.rate_factor.raise_peak_rates(peak_learning_rates)
             self._fleet.begin_round(current, self._get_learning_rates())
             self._parameter_change = ParameterChange(self._model)
+            self._fleet.layers.averages.take_outlier_flags()
+            for clip in self._clips:
+                clip.finish_round([])
             self._take_clipped_count()
 
     def watch_buffers(self) -> None:
@@ -93,6 +98,8 @@ class BatchNormControl:
     def review_batch(self, step_count: int, has_stepped: bool, ranks: Ranks | None = None) -> bool:
         """Call after each batch. Returns whether to undo the steps so far, which still count toward the round."""
         must_undo = self._fleet is not None and self._fleet.review_batch(step_count, has_stepped, ranks)
+        for clip in self._clips:
+            clip.batch_count += 1
         if must_undo:
             self._take_clipped_count()
         return must_undo
@@ -125,6 +132,9 @@ class BatchNormControl:
             return None, 0
         report = self._fleet.finish_round(step_count, self._parameter_change.measure_significance())
         self._callers = report.callers
+        outlier_flags = self._fleet.layers.averages.take_outlier_flags()
+        for clip in self._clips:
+            clip.finish_round(outlier_flags)
         return report, self._take_clipped_count()
 
     def record_inclusion(self) -> None:
@@ -136,24 +146,31 @@ class BatchNormControl:
         """Forgets the earlier rounds, after local training diverged."""
         if self._fleet:
             self._fleet.reset()
+        for clip in self._clips:
+            clip.rare_norm = 0.0
 
     def export_state(self) -> dict[str, Array]:
         """See `StateHolder`."""
         if not self._fleet:
             return {}
         own = _ControlState(self._call_round_counts, np.array([float(clip.average_norm) for clip in self._clips]))
-        return self._fleet.export_state() | export_fields({"control": own})
+        rare_norms = np.array([clip.rare_norm for clip in self._clips])
+        state = self._fleet.export_state() | export_fields({"control": own})
+        return state | ({_RARE_NORMS_NAME: rare_norms} if rare_norms.any() else {})
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """See `StateHolder`."""
         if not self._fleet:
             return import_fields({}, state)
+        state = dict(state)
+        rare_norms = state.pop(_RARE_NORMS_NAME, np.zeros(len(self._clips)))
         own = _ControlState(self._call_round_counts, np.zeros(len(self._clips)))
         import_fields({"control": own}, {name: array for name, array in state.items() if name.startswith(_PREFIX)})
         self._fleet.import_state({name: array for name, array in state.items() if not name.startswith(_PREFIX)})
         self._call_round_counts = own.call_round_counts
-        for clip, norm in zip(self._clips, own.average_gradient_norms.tolist(), strict=True):
+        for clip, norm, rare_norm in zip(self._clips, own.average_gradient_norms.tolist(), rare_norms, strict=True):
             clip.average_norm.fill_(norm)
+            clip.rare_norm = float(rare_norm)
 
     def close(self) -> None:
         """Restores the layers' original behavior until the next `begin_round`. It is idempotent."""

@@ -13,6 +13,7 @@ from pullpush.algorithm.batch_norm.channel_map import ChannelMap, Mask
 from pullpush.algorithm.kernels import Doubles
 from pullpush.worker.torch.batch_norm_averages import BatchAverages
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
+from pullpush.worker.torch.batch_norm_restoration import RestorationWatcher
 from pullpush.worker.torch.joined_factors import LayerJoin
 from pullpush.worker.torch.normalizer import Normalizer
 from pullpush.worker.torch.ranks import Ranks
@@ -37,6 +38,7 @@ class RedirectedLayers:
         self.normalizers = self._create_normalizers()
         self.averages = BatchAverages(self.channels, self.normalizers)
         self._join: LayerJoin | None = None
+        self._watcher: RestorationWatcher
 
     def redirect(self) -> None:
         """Call before each round, since the script may have moved, cast or replaced the layers in the last round."""
@@ -53,6 +55,7 @@ class RedirectedLayers:
             handlers = {layer: part.normalize for layer, part in zip(self.modules, self.normalizers, strict=True)}
             self._redirection.enter_context(redirect_calls(self._model, handlers))
             self._is_redirected = True
+        self._watcher = RestorationWatcher(self.modules, self.normalizers)
 
     def close(self) -> None:
         """Restores the layers' original behavior. The normalizers keep their state for the next `redirect`."""
@@ -100,6 +103,7 @@ class RedirectedLayers:
 
     def finish_batch(self, is_decaying: bool, ranks: Ranks | None = None) -> None:
         """Call after each batch, with the arguments of `BatchAverages.add_batch`."""
+        self._watcher.finish_batch()
         self.averages.add_batch(is_decaying, ranks)
         self.end_pass()
 

@@ -1,5 +1,6 @@
 """One BatchNorm layer's computation in training mode, with the coefficients of `FleetStatistics`."""
 
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -42,6 +43,8 @@ class Normalizer:
         self.discarded_averages = self._zeros.clone(), self._zeros.clone()
         """Receive the calls with `momentum=0`, and are never read. A rate of 0 would pass on NaN."""
         self.eager_batch_count = 0
+        self.before_measurement: Callable[[], None] | None = None
+        """Called before each eager call that enters the statistics."""
         self.is_suspended = False
         """Whether calls stay out of the statistics, whatever their `momentum`."""
         self.is_captured = False
@@ -104,6 +107,8 @@ class Normalizer:
         if inputs.is_cuda and torch.cuda.is_current_stream_capturing():  # A CUDA graph repeats no Python.
             self.is_captured = True
             return self._normalize_plainly(inputs, gain, bias, is_measured)
+        if self.before_measurement and is_measured:
+            self.before_measurement()
         self.eager_batch_count += is_measured
         averages = self.eager_averages if is_measured else self.discarded_averages
         join, index = self.join
