@@ -115,7 +115,10 @@ I had expected fewer samples to be free, and age to cost. It is the other way ro
 ### Results, and what remains
 
 From the commit to the next step, a worker's median CPU time went from 1,206, 1,250 and 1,032 ms to 116, 111 and 117 (measured on one machine, alternated).
-On 256 separate machines, the median from the verified model to the next step went from 1.5 s to 0.09 s, and the one measurement in that run delayed the mean worker by about 0.16 s. A wait that is shorter than the measurement, about 1 s here, will delay the round by the difference.
+On 256 separate machines, the median from the verified model to the next step went from 1.5 s to 0.09 s, and the one measurement in that run delayed the mean worker by about 0.16 s.
+
+**It does not fit into the wait entirely.** In a later run of 24 rounds, a measurement took 1.5 s of CPU time on those machines, and the mean from the commit to the verified model was 0.52 s in the five rounds with one, against 0.18 s in the others.
+That is 0.08 s a round with an interval of 4, and 0.02 s with 16 (computed). Spreading the layers over several waits would repeat the forward pass, or keep an old model in the carried state; neither was built.
 
 A worker still measures before a round, from the newest commit, in its process's first round, after an audit's reset, and after it has missed a measurement. In that run 0.4 to 4% of the workers took about 2 s of CPU time there in each round, probably for that reason.
 A worker with several ranks always measures before the round, on the same schedule, because its forward pass may need all ranks.
