@@ -190,6 +190,7 @@ class Leader:
             self.term,
             self.collector,
             is_finished=self._is_finished,
+            has_replica_majority=self._replica_watch.view.has_majority(),
             round_seconds=statistics.median(self._round_seconds) if self._round_seconds else None,
             membership_problem=self._replica_watch.membership_problem,
             hosts=self.roster_keeper.get_host_states(),

@@ -16,14 +16,18 @@ def create_status(
     collector: Collector,
     *,
     is_finished: bool,
+    has_replica_majority: bool,
     round_seconds: float | None,
     membership_problem: str | None,
     hosts: HostStates,
 ) -> RunStatus:
-    """Returns the status. `round_seconds` is the duration of a recent round, or None before the first."""
+    """Returns the status. `round_seconds` is the duration of a recent round, or None before the first.
+
+    `has_replica_majority` is whether a majority of the replicas were ready in the leader's last poll.
+    """
     config = term.config
     head = term.run.head.commit
-    state, reason = _describe_state(term, collector, is_finished)
+    state, reason = _describe_state(term, collector, is_finished, has_replica_majority)
     revoked = term.service.roster.find_revoked_indices(term.run.revocations)
     known_names = collector.links.live.keys() | collector.links.avoided.keys()
     lost = [server.name for server in config.get_servers("aggregator") if server.name not in known_names]
@@ -47,7 +51,9 @@ def create_status(
     )
 
 
-def _describe_state(term: Term, collector: Collector, is_finished: bool) -> tuple[RunStateName, str]:
+def _describe_state(
+    term: Term, collector: Collector, is_finished: bool, has_replica_majority: bool = True
+) -> tuple[RunStateName, str]:
     if collector.failure:
         return "failed", collector.failure
     if term.run.head.commit.is_final:
@@ -58,6 +64,7 @@ def _describe_state(term: Term, collector: Collector, is_finished: bool) -> tupl
     if due_at is not None and not collector.abandoned_count:
         due_at = max(due_at, collector.sealed_at)
     is_overdue = due_at is not None and time.monotonic() > due_at + PAUSE_SECONDS
+    is_overdue |= bool(term.attempt_id and term.replicas.pending) and not has_replica_majority
     replica_sets = term.get_replica_sets(term.run.membership)
     failing = term.replicas.errors.keys() & term.replicas.pending
     if not collector.links.live:
