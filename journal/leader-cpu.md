@@ -42,6 +42,7 @@ In the runs with an asterisk, the virtual cores waited for the host's for over 4
 | A worker's idle time, s | 1.34*, 0.92, 1.04 | 0.79*, 0.87, 0.79 |
 
 The medians' ratio is 0.68, against a target of 0.75 and an aim of 0.5. The runs differ by more than that margin: without the first pair it is 0.75, and an earlier series with `--compute-seconds 3` gave 0.84 (0.80 and 0.70 s against 0.90, 0.84 and 0.94).
+Under `--together` the adaptive deadline still ends many rounds early, so the mean worker took 300 to 390 of its 500 steps in both versions.
 One of the three new runs had a second leader. Its logs were not kept, so the cause is not known.
 
 ## 4,096 workers
@@ -55,8 +56,9 @@ python -m benchmarks.sync_round local --together --workers 4096 --parameters 200
 |---|--:|--:|--:|--:|--:|
 | With the first row above | 3 | 57 | 4.3 to 4.9 | 8.3 | 1.57; 0.90 |
 | With all rows, and the fix of [OTHER-1210](bugs/other-1210-leader-yields-at-a-large-start.md) | 2 | 44 | 3.6 to 5.2 | 8.3 | 1.20; 0.69 |
+| Again, at 99d6ebd2 | 2 | 57 | 3.8 to 4.4 | Not known; the next commit came 6.1 s after the election | 1.26; 0.61 |
 
-Every round from the third on had all 4,096 workers, and no lease expired. The lease is 3 s there, since the workers share the leader's host. The leader peaked at 1.6 GB.
+From the third round on, the first two runs had all 4,096 workers in every round, and the last had at least 4,022. No lease expired. The lease is 3 s there, since the workers share the leader's host. The leader peaked at 1.6 GB.
 The start is 20,000 handshakes at 4.6 ms on each side, because that machine's OpenSSL configuration prefers P-384. With P-256 one takes 1.3 ms, but the group is the operator's choice.
 
 Two runs on seven cores committed no round. In the first, workers at the servers' priority cost the leader a lease of 14 s. In the second, at the launcher's niceness, half of the CPU time was in the kernel, probably for 8,000 threads that waited for their GILs.
