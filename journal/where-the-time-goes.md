@@ -232,6 +232,11 @@ The mean idle time is **4.1 s** (3.8 to 5.2 by round), a round takes 16.2 s, the
 
 The disk takes 22 ms, so my guess that fsync was a large part of this interval was wrong. The order of work is the preconditioner (1.5 s), the wait for the seal (0.8 s over its limit), the order of transfers on an owner's link (0.35 s), and then weighing and hashing (0.15 s).
 
+## The fifth question
+
+Each change of release 0.8.0 was measured alone, mostly on one machine. What do they give together against 881f67f, alternated on the same machines? What do two aggregators a site, a frozen leader and 1,000 workers cost now?
+The fleet is that of the fourth question. The machines for 1,000 workers are added only for the last run.
+
 ## What stands in the way
 
 The round is 2.5 to 3.3 times its limit, against an aim of 2. The workers' cores are idle for two thirds of that time, so the coordination is what remains.
