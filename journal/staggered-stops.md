@@ -69,3 +69,61 @@ The marked cell has an earlier setting, 15% with the old deadline. With it, the 
 **With equal rounds, the limit of 0.15 points is missed.** Without attackers, the whole loss is that of the missing samples, which these short runs need. Under the filter and an attack, the unequal step counts themselves cost 0.3 points; why was not examined.
 In equal time, staggering gains without attackers, and is even under that attack.
 The job is judged by its time to an accuracy, so it is on. `run.stagger_stops = false` turns it off, and a higher `local_steps` restores the samples. No full-size run was simulated.
+
+## The estimators, again
+
+The rate and the reserve of the first table could not recover from a bad sample ([OTHER-1071](bugs/other-1071-stagger-outlasts-congestion.md), [HANG-1071](bugs/hang-1071-slow-uplink-never-delivers.md)), and were replaced.
+
+If the uploads need U seconds and the stops span W, the mean worker waits `max(U, W) - W / 2` and one upload. An error in W costs half of itself in either direction.
+U is that of the round's slowest aggregator, so the best W is about the median of that maximum, and not the links' limit.
+
+| Quantity | Now |
+|---|---|
+| An aggregator's window | The round's bytes, over the best rate of an interval that wholly contains 80% of them. Only acknowledged uploads count, on a clock that stops while none is in progress. |
+| A worker's window | The median of three rounds' slowest aggregators, and at most 8 times its own longest recent upload. |
+| The spread | 95% of the window, less the time of one upload at the rate of its fastest request, plus the queue that remains: the median less the shortest of its last three uploads. |
+| The reserve | What the spread leaves of the window or of the median upload, and at least the shortest upload. A miss raises it. |
+| The limit of 12% | It moves the projected deadline, and no longer bounds the spread. The first position stops as before, and the others train where they would have queued. |
+
+### What failed
+
+Each of the first three rows was measured on 256 separate machines, in one run.
+
+| Version | Result |
+|---|---|
+| Release 0.7.0 | The site with the fastest machines spread its stops over 1.7 s, and had no queue. |
+| The best half of the bytes, and the lower of two rounds at each aggregator | The stops spanned 0.5 s, and the deliveries 1.1. I had guessed that links set U. The aggregators' cores do, and the slowest aggregator changes from round to round, so both filters removed the signal. |
+| The spread less the worker's shortest upload | One site stayed at 0.6 s of a 1.4 s window. With too narrow a spread even the shortest upload queues, which keeps the spread narrow. |
+| No subtraction | Where only the workers' own links are slow, the window is the spread plus one upload, and would grow to 19 uploads (computed). |
+| A lead that runs from the median upload to the window | A long median narrows the spread, which lengthens the median: a mean wait of 1.47 s against 1.27 at U = 1.7 (simulated). |
+
+### What each change gains
+
+Simulated with the real estimators: four sites, 13 s of compute, the reference's stragglers, 0.15 s of encoding, and links that are shared equally. Each cell is the mean wait for the seal in seconds, before and after the change.
+
+| U of the sites, s | Spreading beyond 12% | 80% of the bytes, the median of the maxima and the remaining queue | The same, if each of four aggregators varies by 30% between rounds |
+|---|--:|--:|--:|
+| 0.5 | 0.54, 0.53 | 0.53, 0.52 | 0.84, 0.77 |
+| 0.5, and one site at 1.6 | 0.70, 0.75 | 0.77, 0.70 | 1.34, 1.12 |
+| 1.7 | 1.27, 1.31 | 1.38, 1.25 | 2.67, 2.26 |
+| Two at 2, two at 3.5 | 2.26, 2.14 | 2.21, 2.16 | 4.47, 3.89 |
+| 0.3, and one site at 5 | 1.49, 1.19 | 1.26, 1.20 | 2.88, 2.55 |
+
+The first column has 48 workers a site and includes the subtraction of the shortest upload; the others have 32.
+
+Measured on one loaded machine, with the old and the new version running at the same time: `sync_round capped` with one site, 32 workers, 3.1M parameters, links of 0.25 Gbit/s and 13 s of compute.
+The old version had its floor on the rate scaled down with the links. There was time for two runs of each.
+
+| Mean wait for the seal, s | U, s | Old | New |
+|---|--:|--:|--:|
+| As with eight aggregators a site | 0.42 | 0.52, 0.35 | 0.40, 0.36 |
+| As with two | 1.7 | 1.03, 1.11 | 1.07, 1.06 |
+
+These differences are within the noise. With steady links and no bad sample, the old estimators were already near the limit of U / 2 and one upload. The final version was not measured on separate machines for this entry.
+
+### What stands in the way
+
+The limit of 0.4 s assumes that an aggregator receives at 2 Gbit/s. On the separate machines it used 0.42 to 0.87 s of CPU time for a round's 106 MB, mostly on one thread, and in most rounds one of the 32 ran at a third of its rate for a second, while the host took its cores away.
+The seal waits for that one. With U = 1.1 to 1.3 s, no spread can bring the mean wait below about 0.8 s (computed).
+
+A profile on one machine puts most of the receiving thread's time into the socket's reads and into OpenSSL, and about a fifth into Python. Less work there, or fewer bytes after the last step, would shorten U. The seal itself follows the last delivery within 0.03 to 0.08 s.
