@@ -74,6 +74,45 @@ def test_every_server_of_a_slow_host_is_found_and_no_other(servers):
         assert list_slow_names(servers, {host: 1e6}) == {server.name for server in servers if server.host == host}
 
 
+@pytest.mark.parametrize(
+    ("name", "factors"),
+    [
+        ("aggregator-a2", [1, 0.001]),  # The substitute is busy during one probe.
+        ("aggregator-a2", [1, 0.001, 0.001, 0.001]),
+        ("aggregator-a1", [250]),  # The host slows down after the survey's first probe of its aggregator.
+        ("aggregator-a1", [None]),  # The probe fails.
+        ("aggregator-a1", [1, None, None]),
+    ],
+)
+def test_aggregator_of_a_slow_host_is_found_before_its_coordinator_despite_outliers(name, factors):
+    remaining_factors = iter(factors)
+
+    def get_factor(target):
+        if (factor := next(remaining_factors, 1) if target == name else 1) is None:
+            raise UnavailableError(target)
+        return factor
+
+    async def collect_names():
+        transport = create_transport(TWO_PER_SITE, {"a1": 1e6}, get_factor)
+        return [name async for name, _ in find_slow_servers(transport, TWO_PER_SITE, LOAD)]
+
+    assert asyncio.run(collect_names()) == ["aggregator-a1", "coordinator-a1"]
+
+
+@pytest.mark.parametrize("servers", [TWO_PER_SITE, ONE_PER_SITE])
+def test_aggregator_is_kept_if_only_the_coordinator_of_its_host_is_slow(servers):
+    def get_factor(target):
+        return 0.001 if target == "coordinator-a1" else 1
+
+    hosts = sorted({server.host for server in servers})
+    for busy_hosts in ((), *itertools.combinations(hosts[1:], 2), hosts[1:]):
+        assert list_slow_names(servers, {}, get_factor=get_factor, busy_hosts=busy_hosts) == {"coordinator-a1"}
+
+
+def test_aggregator_is_kept_if_its_coordinator_is_slow_because_of_the_link_between_sites():
+    assert list_slow_names(ONE_PER_SITE, {"a": 1e6}) == {"coordinator-a1"}
+
+
 def test_two_slow_hosts_are_found():
     assert list_slow_names(TWO_PER_SITE, {"a2": 1e6, "b2": 20e6}) == {"aggregator-a2", "aggregator-b2"}
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Iterable, Sequence, Set
+from operator import attrgetter
 
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.config import ServerSpec
@@ -75,18 +76,68 @@ async def _compare_server(
     return None
 
 
+async def _compare_neighbor(
+    transport: Transport,
+    neighbor: ServerSpec,
+    host_finding: SlowServer,
+    rates: dict[ServerSpec, float],
+    suspects: Set[str],
+    load: Load,
+) -> SlowServer | None:
+    """Returns a finding if the best probe of the aggregator `neighbor` is slower than the best probe of a substitute.
+
+    `host_finding`, about the coordinator on the same host, has ruled out a brief slowdown of that host. A failed probe
+    or a low rate of the substitute therefore does not end this comparison.
+    """
+    if not (comparison := plan_comparison(neighbor, rates, suspects)):
+        return None
+    witness, substitute = comparison
+    own_results, other_results = [], []
+    for _ in range(UNCLEAR_CONFIRMATION_COUNT):
+        own = await _probe_server(transport, witness, neighbor, load)
+        if own and own.rate >= host_finding.substitute_rate:  # Only the coordinator's process is slow.
+            return None
+        other = own and await _probe_server(transport, witness, substitute, load)
+        if not (own and other):
+            continue
+        own_results.append(own)
+        other_results.append(other)
+        best_own, best_other = (max(results, key=attrgetter("echo_rate")) for results in (own_results, other_results))
+        finding = SlowServer(max(result.rate for result in own_results), substitute.name, best_other.rate)
+        if (
+            len(own_results) >= CONFIRMATION_COUNT
+            and load.is_slower(finding.rate, finding.substitute_rate)
+            and is_witness_faster([best_own], [best_other])
+            and (substitute.site == neighbor.site or is_host_bottleneck(finding, own.peak_upload_rate, load))
+        ):
+            return finding
+    return None
+
+
 async def find_slow_servers(
     transport: Transport, servers: Sequence[ServerSpec], load: Load
 ) -> AsyncIterator[tuple[str, SlowServer]]:
-    """Yields each slow server's name and finding. Coordinators come last, since a slow leader's term then ends."""
+    """Yields each slow server's name and finding.
+
+    A slow leader's term ends with its finding, so coordinators come last, each after the aggregators of its host.
+    """
     rates = await _measure_rates(transport, servers, load)
     suspects = [server for server, rate in rates.items() if load.is_slower(rate, max(rates.values()))]
     names = {server.name for server in suspects}
+    aggregators = {server for server in servers if server.role == "aggregator"}
     # The suspects are probed sequentially, since they may share a link.
     for suspect in sorted(suspects, key=lambda server: (server.role != "aggregator", rates[server])):
-        if finding := await _compare_server(transport, suspect, rates, names, load):
-            del rates[suspect]
-            yield suspect.name, finding
+        if not (finding := await _compare_server(transport, suspect, rates, names, load)):
+            continue
+        del rates[suspect]
+        aggregators.discard(suspect)
+        neighbors = [server for server in aggregators if server.host == suspect.host]
+        for neighbor in neighbors if suspect.role == "coordinator" else []:
+            if neighbor_finding := await _compare_neighbor(transport, neighbor, finding, rates, names, load):
+                aggregators.remove(neighbor)
+                rates.pop(neighbor, None)
+                yield neighbor.name, neighbor_finding
+        yield suspect.name, finding
 
 
 async def has_recovered(
