@@ -43,7 +43,10 @@ def commit_round(config):
         list(pool.map(contribute, range(config.worker_count)))
 
 
-@pytest.mark.parametrize(("revision", "last_round"), [("0028d99", 2), ("f832a16", 2), ("744cd1b", 3), ("1dbcb5c", 2)])
+@pytest.mark.parametrize(
+    ("revision", "last_round"),
+    [("0028d99", 2), ("f832a16", 2), ("744cd1b", 3), ("1dbcb5c", 2), ("881f67f", 2), ("9d8ada15", 2)],
+)
 def test_stored_run_resumes_and_takes_a_change(tmp_path, revision, last_round):
     config = extract_run(revision, tmp_path)
     stored_files = {path: path.read_bytes() for path in tmp_path.glob("data/*/rounds/*.record")}
