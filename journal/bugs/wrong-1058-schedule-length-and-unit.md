@@ -28,6 +28,6 @@ A `MultiplicativeLR`, a recursive `get_lr` and a class with its own `step` were 
 A script's `step` can do anything ([WRONG-1155](wrong-1155-preview-has-side-effects.md)). It is therefore simulated only if its attributes are plain data, and its code reaches nothing but constants and mathematical libraries.
 Stepping it in a forked process was rejected: shared memory, as of a flag for loader processes, and written files would still change.
 
-**What stays open.** A `step` that can reach anything else, such as a logger or a dataset, stays unchecked. So does a decay that ends beyond half of the simulated positions.
+**What stays open.** A `step` or a recursive formula that can reach anything else, such as a logger or a dataset, stays unchecked. So does a decay that ends beyond half of the simulated positions.
 
 Tests: `test_schedule_is_judged_by_its_values` and the tests after it in tests/pytorch/test_schedule_fit.py, with that gap as an expected failure, and `test_stated_unit_overrides_t_in_epochs` in tests/frameworks/test_timm.py.

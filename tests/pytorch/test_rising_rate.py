@@ -1,5 +1,7 @@
 """WRONG-1061: the drift correction of a round at a very low rate stays bounded when the rate rises."""
 
+import threading
+
 import pytest
 import torch
 from torch import nn
@@ -165,3 +167,73 @@ def test_scheduler_that_keeps_its_progress_in_a_generator_is_refused():
     scheduler = IteratorSchedule(optimizer, (2 * index for index in (1, 2)))
     with pytest.raises(ConfigError, match=r"state cannot be copied.*generator"):
         Schedule(optimizer, scheduler, "round", 6, 5).begin_round(0)
+
+
+def read_round_rates(optimizer, scheduler):
+    schedule, rates = Schedule(optimizer, scheduler, "round", 6, 5), []
+    for schedule_round in range(6):
+        schedule.begin_round(schedule_round)
+        schedule.get_rate_ratios(0.9)
+        rates.append(optimizer.param_groups[0]["lr"])
+    return rates
+
+
+def test_checks_do_not_step_an_inner_scheduler_that_the_state_dict_nests():
+    """WRONG-1260"""
+
+    class Wrapper(schedulers.LRScheduler):
+        def __init__(self, scheduler):
+            self.scheduler = scheduler
+            super().__init__(scheduler.optimizer)
+
+        def step(self):
+            self.last_epoch += 1
+            if self.last_epoch:
+                self.scheduler.step()
+
+        def state_dict(self):
+            return {"last_epoch": self.last_epoch, "wrapped": self.scheduler.state_dict()}
+
+        def load_state_dict(self, state):
+            self.last_epoch = state["last_epoch"]
+            self.scheduler.load_state_dict(state["wrapped"])
+
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    scheduler = Wrapper(schedulers.MultiStepLR(optimizer, [2, 4], 0.5))
+    assert read_round_rates(optimizer, scheduler) == [1, 1, 0.5, 0.5, 0.25, 0.25]
+
+
+def test_checks_do_not_consume_milestones_that_the_state_dict_omits():
+    """WRONG-1260"""
+
+    class Milestones(schedulers.LRScheduler):
+        def __init__(self, optimizer):
+            self.milestones = [2, 4]
+            super().__init__(optimizer)
+
+        def step(self):
+            self.last_epoch += 1
+            if self.last_epoch in self.milestones:
+                self.milestones.pop(0)
+                self.optimizer.param_groups[0]["lr"] *= 0.5
+
+        def state_dict(self):
+            return {"last_epoch": self.last_epoch}
+
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    assert read_round_rates(optimizer, Milestones(optimizer)) == [1, 1, 0.5, 0.5, 0.25, 0.25]
+
+
+def test_factor_function_may_be_a_method_of_an_object_that_cannot_be_copied():
+    """WRONG-1265"""
+
+    class Trainer:
+        def __init__(self):
+            self.lock = threading.Lock()
+
+        def get_factor(self, position):
+            return 0.5 ** (position // 2)
+
+    optimizer = torch.optim.SGD([torch.zeros(1)], 1.0)
+    scheduler = schedulers.LambdaLR(optimizer, Trainer().get_factor)
+    assert read_round_rates(optimizer, scheduler) == [1, 1, 0.5, 0.5, 0.25, 0.25]

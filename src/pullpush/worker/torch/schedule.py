@@ -37,6 +37,7 @@ from pullpush.worker.torch.scheduler_parts import (
     copy_state,
     get_position,
     list_parts,
+    preserve_attributes,
     read_counters,
     restore_rates,
     suppress_output,
@@ -415,15 +416,11 @@ class Schedule:
     @contextlib.contextmanager
     def _undo_changes(self, scheduler: LRScheduler) -> Iterator[None]:
         """Restores the scheduler and the groups' options after the block, and suppresses its warnings and errors."""
-        attributes = [(vars(part), dict(vars(part))) for part in list_parts(scheduler)]  # A state dict may omit some.
         round_state = self._round_state
         self._save_round_state(scheduler)
         current_state, self._round_state = self._round_state, round_state
-        with suppress_output(scheduler), contextlib.suppress(Exception):
+        with preserve_attributes(scheduler), suppress_output(scheduler), contextlib.suppress(Exception):
             yield
-        for current, saved in attributes:
-            current.clear()
-            current.update(saved)
         self._round_state = current_state
         self._restore_round_state(scheduler)
         self._round_state = round_state

@@ -6,11 +6,14 @@ import inspect
 import io
 import math
 import warnings
+from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
+import numpy as np
+from torch import Tensor
 from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, SequentialLR
 
 from pullpush.errors import ConfigError
@@ -82,17 +85,57 @@ def compute_first_rates(scheduler: LRScheduler, rates: list[Any] | None = None) 
 
 
 def _copy_scheduler(scheduler: LRScheduler) -> Any:
-    """Returns a scheduler that shares no entry of its state dict with `scheduler`, on copies of the groups."""
+    """Returns a scheduler that shares no state or inner scheduler with `scheduler`, on copies of the groups."""
     optimizer, parts = scheduler.optimizer, list_parts(scheduler)
     stand_in = _copy_optimizer(scheduler, read_rates(optimizer))
     originals = [optimizer, optimizer.param_groups, *optimizer.param_groups, *parts]
     copies = [stand_in, stand_in.param_groups, *stand_in.param_groups, *map(copy.copy, parts)]
     memo = dict(zip(map(id, originals), copies, strict=True))
     for part in parts:
-        names = {"optimizer", *part.state_dict()}
-        attributes = {name: value for name, value in vars(part).items() if name in names}
-        vars(memo[id(part)]).update(copy_state(attributes, memo))
+        vars(memo[id(part)]).update(_copy_attributes(part, memo))
     return memo[id(scheduler)]
+
+
+@contextlib.contextmanager
+def preserve_attributes(scheduler: LRScheduler) -> Iterator[None]:
+    """Runs the block on copies of all parts' attributes, including those that a state dict omits."""
+    optimizer, parts = scheduler.optimizer, list_parts(scheduler)
+    memo = {id(shared): shared for shared in (optimizer, optimizer.param_groups, *optimizer.param_groups, *parts)}
+    originals = [dict(vars(part)) for part in parts]
+    for part in parts:
+        vars(part).update(_copy_attributes(part, memo))
+    yield
+    for part, attributes in zip(parts, originals, strict=True):
+        vars(part).clear()
+        vars(part).update(attributes)
+
+
+def _copy_attributes(part: LRScheduler, memo: dict[int, Any]) -> dict[str, Any]:
+    """Copies deeply only what the state dict holds. Any other attribute may refer to a model or a trainer."""
+    state = part.state_dict()
+    state_ids = set(map(id, state.values()))
+    return {
+        name: copy_state(value, memo) if id(value) in state_ids else _copy_plain_data(value, memo)
+        for name, value in vars(part).items()
+    }
+
+
+def _copy_plain_data(value: Any, memo: dict[int, Any]) -> Any:
+    """Copies containers, arrays and scalar tensors, replaces the objects in `memo`, and shares all others."""
+    if id(value) in memo:
+        return memo[id(value)]
+    if type(value) is tuple:
+        return tuple(_copy_plain_data(member, memo) for member in value)
+    if type(value) is Tensor and value.numel() == 1:
+        return value.detach().clone()
+    if not isinstance(value, list | dict | set | deque | np.ndarray):
+        return value
+    memo[id(value)] = duplicate = copy.copy(value)
+    if isinstance(value, list | dict):
+        for key, member in value.items() if isinstance(value, dict) else enumerate(value):
+            if (member_copy := _copy_plain_data(member, memo)) is not member:
+                memo[id(value)][key] = member_copy
+    return duplicate
 
 
 def copy_state(state: Any, memo: dict[int, Any]) -> Any:
@@ -157,10 +200,10 @@ def can_preview(scheduler: LRScheduler) -> bool:
 def simulate_factors(scheduler: LRScheduler, count: int) -> list[float]:
     """Returns the largest rate at each of the first `count` positions, relative to the peak, from stepping a copy.
 
-    The list ends where `step` raises. It is empty if the scheduler has begun, or if it cannot be previewed.
+    The list ends where `step` raises. It is empty if the scheduler has begun, or if it is not isolated.
     """
     rates: list[float] = []
-    if get_position(scheduler) == 0 and can_preview(scheduler):
+    if get_position(scheduler) == 0 and is_isolated(scheduler):
         with suppress_output(scheduler), contextlib.suppress(Exception):
             duplicate = _copy_scheduler(scheduler)
             while len(rates) < count:
