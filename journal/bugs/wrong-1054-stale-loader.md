@@ -17,13 +17,11 @@ Two more cases had the same cause:
 - A restart computed its position from the loader's length before the script's code at the top of the epoch. It now does so at the first batch.
 - The worker calls `set_epoch` with the number of its pass, which replaced the epoch that a script had set for a curriculum. It now leaves a map-style dataset and its loader alone once the script has called that method.
 
-Two more were fixed later:
+Since a later fix, a stream is also reopened if the script changes a class attribute, a global variable or closure that its methods read, or a scalar in an object or dict that it holds.
 
-- A sampler of the script's own class keeps the epoch that the script passes, as a dataset does. Several passes within one epoch then have one order, as in plain PyTorch. The samplers of torch and the frameworks use the argument only as a seed, and still get the pass number.
-- A stream is also reopened if the script changes a class attribute, a global variable or closure that its methods read, or a scalar in an object or dict that it holds.
-
-**What stays open.** A stream's `set_epoch` still gets the pass number. Passing the script's epoch would need a new pass in each epoch, and a stream whose order ignores that argument would then never get past its first epoch's data. Nothing shows which kind a stream is.
-A stream with `allow_repeats` cannot return to its position, so a change still waits for its next pass. Both have an expected failure.
+**What stays open.** A sampler's `set_epoch` still gets the pass number, because keeping the script's argument failed audits ([WRONG-1262](wrong-1262-sampler-epoch-fails-audits.md)).
+So does a stream's. Passing the script's epoch would need a new pass in each epoch, and a stream whose order ignores that argument would then never get past its first epoch's data. Nothing shows which kind a stream is.
+A stream with `allow_repeats` cannot return to its position, so a change still waits for its next pass. Each has an expected failure.
 
 [The design entry](../loader-changes.md) has the options, the costs and the limits.
 

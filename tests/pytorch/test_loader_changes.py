@@ -251,6 +251,17 @@ def test_set_epoch_of_the_script_does_not_reopen_a_stream(allow_repeats):
     assert stream.opening_count == 1 and [index for index, _ in epochs[0] + epochs[1]] == list(range(12))
 
 
+def test_first_use_of_a_streams_class_is_no_change():
+    """WRONG-1266"""
+
+    class Stream(SettingsStream):
+        def set_epoch(self, epoch):
+            pass
+
+    read_epochs(stream := Stream(), lambda _: None, epochs=3)
+    assert stream.opening_count == 1
+
+
 def test_set_epoch_hides_no_other_change_of_a_stream():
     stream = SeededStream()
 
@@ -320,11 +331,22 @@ class CurriculumSampler(DistributedSampler):
         return iter([self.epoch] * 4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1054: a sampler's epoch is the pass number")
 def test_sampler_of_the_script_keeps_the_epoch_that_the_script_sets():
-    """WRONG-1054"""
     loader = DataLoader(VALUES, 1, sampler=CurriculumSampler(VALUES[:4], 1, 0))
     epochs = read_epochs(loader, lambda epoch: loader.sampler.set_epoch(epoch + 10))
     assert [int(batch) for batch in epochs[0] + epochs[1]] == [10] * 6 + [11] * 6
+
+
+def test_order_does_not_depend_on_an_earlier_call_of_the_samplers_set_epoch():
+    """WRONG-1262. An auditor's process has not made the calls of earlier rounds."""
+
+    def read_values(has_call):
+        loader = DataLoader(VALUES, 1, sampler=CurriculumSampler(VALUES[:4], 1, 0))
+        epochs = read_epochs(loader, lambda epoch: has_call and epoch == 0 and loader.sampler.set_epoch(65))
+        return [int(batch) for batch in epochs[1]]
+
+    assert read_values(True) == read_values(False)
 
 
 def test_sampler_of_torch_gets_another_seed_in_each_pass():

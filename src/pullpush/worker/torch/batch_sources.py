@@ -33,16 +33,6 @@ class Indexable(Protocol[_Item]):
 Loader = Iterable[Batch] | Indexable[Batch] | Callable[[int], Iterable[Batch]]
 
 UNKNOWN_EPOCH = -1
-_SEED_ONLY_PACKAGES = (
-    "accelerate",
-    "lightning",
-    "lightning_fabric",
-    "pytorch_lightning",
-    "timm",
-    "torch",
-    "transformers",
-)
-"""The packages whose samplers use the argument of `set_epoch` only as a seed, so that each pass may get its own."""
 
 
 @dataclass
@@ -110,11 +100,7 @@ class BatchSource(ABC):
         stream = getattr(self.loader, "dataset", self.loader)
         self._sampler_generators.collect_from([component for component in components if component is not stream])
         self._seeds.seed_own_generators(self._sampler_generators, Purpose.EPOCH, epoch_number, 0)
-        if self._is_epoch_set_by_script():
-            components[:2] = None, None
-        if self.is_indexed and any(map(is_set_by_script, components[2:])):
-            del components[2:]
-        for component in components:
+        for component in components[2:] if self._is_epoch_set_by_script() else components:
             if _has_set_epoch(component):
                 self._seeds.seed_global_generators(Purpose.EPOCH, epoch_number, 0)
                 call_set_epoch(component, epoch_number)
@@ -155,9 +141,6 @@ class _MapStyleSource(BatchSource):
         self._opened_epoch_count = 0
         watch_set_epoch(loader)
         watch_set_epoch(loader.dataset)
-        for sampler in _list_components(loader)[2:]:
-            if type(sampler).__module__.partition(".")[0] not in _SEED_ONLY_PACKAGES:
-                watch_set_epoch(sampler)
 
     def locate_position(self, position: int) -> tuple[int, int]:
         # The script's own sampler may go on beyond its length, so `_skip_to_cursor` measures its first epoch.

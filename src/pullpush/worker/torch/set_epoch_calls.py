@@ -1,4 +1,4 @@
-"""Notes whether the script itself calls `set_epoch` of a loader, a dataset or a sampler, as for a curriculum."""
+"""Notes whether the script itself calls `set_epoch` of a loader or a dataset, as it does for a curriculum."""
 
 import contextlib
 import functools
@@ -20,12 +20,12 @@ class StreamSettings(LoaderSettings):
     """Ignores what a stream's `set_epoch` changes, since a reopened stream would get the worker's epoch again."""
 
     def __init__(self, loader: object) -> None:
-        super().__init__(loader)
         self._was_changed = False
         self._is_ignoring = False
         for component in loader, getattr(loader, "dataset", loader):
             watch_set_epoch(component)
             _stream_settings[id(component)] = self
+        super().__init__(loader)  # The snapshot includes the class attribute that `watch_set_epoch` replaces.
 
     def has_changed(self) -> bool:
         return self._was_changed or (not self._is_ignoring and super().has_changed())
