@@ -22,7 +22,7 @@ Following the first and the third is impossible. An epoch that ends inside a rou
 | Restore the flags after the script's code at the top of the epoch | It overrides a script that freezes a layer again in that epoch. |
 | Restore them before that code | It skipped code that tests them ([WRONG-1157](wrong-1157-restored-flags-skip-guarded-code.md)). |
 | Yield an epoch whose `==` is true for every skipped epoch | Not built. It runs only the first branch of an `elif`, and repeats what the commit already has, such as a reinitialization. |
-| **Restore those that the script's first step leaves unassigned** | Chosen. It applies only to the optimizer's parameters, because scripts guard `add_param_group` by `requires_grad`. A group that is still missing after a round is refused. |
+| **Restore those that this code leaves unassigned** | Chosen. It applies only to the optimizer's parameters, because scripts guard `add_param_group` by `requires_grad`. A group that is still missing after a round is refused. |
 
 ## What remains
 

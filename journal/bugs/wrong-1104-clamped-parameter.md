@@ -19,7 +19,7 @@ A commit is no convex combination of the local models: the 4-bit rounding, the w
 
 ## The fix
 
-From a round's first step to the end of that batch, a torch function mode sees the loop's calls. A `clamp`, `clip` or `relu` with scalar bounds counts if its result becomes a whole parameter, in place or by assignment, and the parameter still satisfies it after the batch.
+From a round's first step to the end of that batch, a torch function mode sees the loop's calls. A `clamp`, `clip` or `relu` with scalar bounds counts if its result becomes a whole parameter, in place or by assignment, and the parameter still satisfies it after the batch and after [the round's last step](wrong-1263-stale-clamp-bounds.md).
 The worker repeats it on each model that it loads: a round's start, the module between epochs, and the final model. At a round's start the clamp joins the update, as the loop's own would one step later.
 
 The bounds are a part of the carried state, so a replay repeats them, and of the loop record, for a restart.

@@ -8,9 +8,11 @@ The first fix also restored the modes that had changed along with a flag. Any ot
 
 ## The fix
 
-A torch function mode sees that assignment. A restarted worker now leaves the flags alone until the script has run through its first step, and then restores those that it has not assigned. A guard therefore fires as in the first process, at the top of the epoch or in the batch.
-If any flag had to be restored, that step is undone, and the modules whose mode the script has not changed get the recorded one.
+A torch function mode sees that assignment. A restarted worker now leaves the flags alone until the script requests its first batch, and then restores those that it has not assigned. A guard at the top of the epoch therefore fires as in the first process.
+The modules whose mode the script has not changed get the recorded one.
 
-A script that sets all its flags at the top of each epoch pays nothing. One that relies on the record pays one batch per restart, and one more compilation under `torch.compile`.
+## What stays open
+
+A guard inside a batch, or in a callback of the Hugging Face Trainer, sees the restored flags, and is an expected failure. Restoring them only after a step crashed other scripts ([WRONG-1261](wrong-1261-restart-steps-with-initial-flags.md)).
 
 Tests: `test_restart_runs_the_code_under_a_test_of_a_flag` and `test_restart_keeps_a_flag_that_its_first_epoch_assigns` in tests/pytorch/test_loop_record.py.

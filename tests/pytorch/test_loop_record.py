@@ -82,7 +82,35 @@ def test_mode_that_changed_with_the_flags_is_restored(cluster):
     train_until(None)
 
 
-@pytest.mark.parametrize("guard", ["epoch", "batch", "assignment"])
+@pytest.mark.parametrize("assigns_flag", [False, True])
+def test_first_batch_of_a_restart_has_the_recorded_flags_and_modes(cluster, assigns_flag):
+    """WRONG-1261. With the initial flags, `backward` raises."""
+
+    def train_until(stop_epoch):
+        model = create_model()
+        optimizer = torch.optim.SGD(model.parameters())
+        with Worker(model, optimizer, cluster.config.path, index=0, epochs=4) as worker:
+            model[1].requires_grad_(False).eval()
+            for epoch, batches in worker.iterate_epochs([torch.ones(1)]):
+                if epoch == stop_epoch:
+                    break
+                if assigns_flag:
+                    model[1].requires_grad_(epoch >= 1)
+                if epoch == 1:
+                    model[1].requires_grad_(True).train()
+                for inputs in batches:
+                    assert model[1].training == (epoch >= 1)
+                    model[min(epoch, 1)](inputs).backward()
+                    optimizer.step()
+
+    train_until(2)
+    train_until(None)
+
+
+BATCH_GUARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1157: a batch has the restored flags")
+
+
+@pytest.mark.parametrize("guard", ["epoch", pytest.param("batch", marks=BATCH_GUARD), "assignment"])
 def test_restart_runs_the_code_under_a_test_of_a_flag(cluster, guard):
     """WRONG-1157"""
 

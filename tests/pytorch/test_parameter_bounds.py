@@ -53,6 +53,30 @@ def test_clamp_after_a_compiled_step_is_repeated(cluster):
     train_until(cluster, None, lambda step: torch.compile(step, backend="eager"))
 
 
+@pytest.mark.parametrize("is_periodic", [False, True])
+def test_bound_that_a_later_step_exceeds_is_not_repeated(cluster, is_periodic):
+    """WRONG-1263. The bound follows the weights, or the loop clamps only after some steps."""
+
+    def train_rounds(stop_round):
+        model = create_model()
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            for _ in worker.iterate([None]):
+                if worker.step_count == 0 and worker.round.number > 1:
+                    assert model[0].min() > 2.5
+                if worker.round.number == stop_round:
+                    break
+                optimizer.zero_grad()
+                (-model[0]).sum().backward()
+                optimizer.step()
+                if worker.step_count == 1 or not is_periodic:
+                    model[0].data.clamp_(max=model[0].mean().item())
+        return model[0]
+
+    train_rounds(2)
+    assert torch.equal(train_rounds(None), read_state_dict(cluster)["0"])
+
+
 def train_with_clamp(_):
     model = create_model()
     optimizer = torch.optim.SGD(model.parameters(), 1)
@@ -85,6 +109,8 @@ def test_committed_parameter_is_within_the_range_of_the_loops_clamp(cluster):
         (lambda weight: weight.copy_(weight.clamp(min=0)), (0, math.inf)),
         (lambda weight: torch.clamp(weight, 0, 2, out=weight), (0, 2)),
         (lambda weight: weight.clamp(0, 2), None),
+        (lambda weight: weight.copy_(4.6), None),  # WRONG-1264
+        (lambda weight: weight.copy_(other=torch.ones(4)), None),
         (lambda weight: weight[:2].clamp_(0, 2), None),
         (lambda weight: weight.clamp_(0, 2).add_(5), None),
         (lambda weight: weight.clamp_(min=torch.zeros(4)), None),

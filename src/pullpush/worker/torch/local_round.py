@@ -71,8 +71,6 @@ class LocalRound:
         """The number of batches in this round, by which a replay ends the round at the same point."""
         self.batch_digest = ""
         """The digest of the round's first batch, in an audited run."""
-        self.must_undo_step = False
-        """Whether to undo the batch just taken. It may be set only until the process has kept a step."""
         self._transfer = transfer
         self._ranks = transfer.ranks
         self._arrays = arrays = transfer.arrays
@@ -320,12 +318,12 @@ class LocalRound:
         """Returns whether the round needs another batch, and then sets the learning rate for it."""
         self._schedule.check_rates()
         self._transfer.averages.record_batch()
+        is_repeated = False
         if has_stepped := self._steps.has_stepped:
             if self._data.is_position_estimated:
-                self.must_undo_step |= self._data.correct_position(self.batch_count - self._stepped_batch_count)
+                is_repeated = self._data.correct_position(self.batch_count - self._stepped_batch_count)
             self._stepped_batch_count = self.batch_count
-        if has_stepped and (self._has_used_wrong_rate(current) or self.must_undo_step):
-            self.must_undo_step = False
+        if has_stepped and (self._has_used_wrong_rate(current) or is_repeated):
             self._undo_steps()
             self._rewind_schedule(current)
             self._begin_batch_norm(current)
@@ -343,6 +341,8 @@ class LocalRound:
         must_undo, may_end, is_over, divergence.has_overflowed = self._ranks.share_flags(
             self.step_count, must_undo, may_end, is_over, divergence.has_overflowed
         )
+        if is_over:
+            self._transfer.bounds.drop_violated_bounds()
         if must_undo:
             self._undo_steps()
             self._changes.apply()

@@ -74,7 +74,7 @@ class LoopRecord:
         self._has_finished_round = False
         self._bounds.by_name = {name: (float(lower), float(upper)) for name, (lower, upper) in newest.bounds.items()}
         self.is_restoring = False
-        """Whether `restore_flags` is due before each batch."""
+        """Whether `restore_flags` is due before the next batch."""
         self._pending_flags: dict[Tensor, bool] = {}
         """The recorded flags of the parameters whose flag this process has not assigned."""
         self._observer = CallObserver(self._record_assignment)
@@ -90,23 +90,21 @@ class LoopRecord:
         self._pending_flags = {
             parameters[name]: recorded[name] for name, flag in self._flags.items() if recorded.get(name, flag) != flag
         }
+        self.is_restoring = bool(recorded)
         if self._pending_flags:
-            self.is_restoring = True
             self._observer.start()
 
-    def restore_flags(self, *, has_stepped: bool) -> bool:
-        """Once the script has run through a step, sets the flags that it has not assigned. Returns whether any was."""
-        if self._pending_flags and not has_stepped:
-            return False
+    def restore_flags(self) -> None:
+        """Call before the first batch. Sets the flags that the script has not assigned, and the modules' modes."""
         self.close()
         pending_flags, self._pending_flags = self._pending_flags, {}
         for parameter, flag in pending_flags.items():
             parameter.requires_grad_(flag)
-            parameter.grad = None
-        for name, module in self._model.named_modules() if pending_flags else ():
-            if module.training == self._modes.get(name):
-                module.training = self._facts.training.get(name, module.training)
-        return bool(pending_flags)
+        # A script that has itself assigned other flags than the recorded ones has also selected their modes.
+        if pending_flags or self._facts.requires_grad.items() <= self._read_flags().items():
+            for name, module in self._model.named_modules():
+                if module.training == self._modes.get(name):
+                    module.training = self._facts.training.get(name, module.training)
 
     def close(self) -> None:
         """Stops observing the script's assignments."""

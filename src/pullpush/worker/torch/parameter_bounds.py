@@ -19,7 +19,7 @@ _ARGUMENT_NAMES = {"clamp": ("min", "max"), "clip": ("min", "max"), "clamp_min":
 
 
 class ParameterBounds:
-    """The scalar bounds to which the loop clamps whole parameters after a round's first step."""
+    """The scalar bounds to which the loop clamps whole parameters after a round's first step, and which then hold."""
 
     def __init__(self, model: nn.Module) -> None:
         self.by_name: dict[str, Bounds] = {}
@@ -43,8 +43,19 @@ class ParameterBounds:
         self.close()
         for name, tensor in get_tensors(self._model).items() if results else ():
             entry = results.get(_get_address(tensor)) if tensor.requires_grad else None
-            if entry and torch.allclose(tensor, tensor.clamp(*entry[1]), rtol=0, atol=0, equal_nan=True):
+            if entry:
                 self.by_name[name] = entry[1]
+        self.drop_violated_bounds()
+
+    @torch.no_grad()
+    def drop_violated_bounds(self) -> None:
+        """Call after a round's last step. The loop no longer applies a bound that its parameter now violates."""
+        tensors = get_tensors(self._model) if self.by_name else {}
+        self.by_name = {
+            name: bounds
+            for name, bounds in self.by_name.items()
+            if torch.allclose(tensors[name], tensors[name].clamp(*bounds), rtol=0, atol=0, equal_nan=True)
+        }
 
     def close(self) -> None:
         """Ends any observation."""
@@ -80,8 +91,9 @@ class ParameterBounds:
         name = getattr(function, "__name__", "").removesuffix("_")
         if name not in (*_ARGUMENT_NAMES, "relu", "copy") or not arguments or not isinstance(result, Tensor):
             return
-        # A bound may be a tensor of several values, and a sparse or wrapped tensor has no address.
-        with contextlib.suppress(RuntimeError, TypeError, ValueError), torch.no_grad():
+        # The script's call has succeeded, so no form of its arguments may raise here: a bound may have several values,
+        # and a number or a sparse or wrapped tensor has no address.
+        with contextlib.suppress(Exception), torch.no_grad():
             if result.shape not in self._shapes:
                 return
             source = arguments[1 if name == "copy" else 0]

@@ -298,7 +298,7 @@ class Worker:
         """Synchronizes if the round is over. Returns False at the end of the run or of the current epoch."""
         self._begin_first_round()
         if self._loop_record and self._loop_record.is_restoring:
-            self._local_round.must_undo_step = self._loop_record.restore_flags(has_stepped=self.step_count > 0)
+            self._loop_record.restore_flags()
         while current := self.round:
             if self._epoch not in (None, self._length.locate(current.schedule_round, "epoch")):
                 self._local_round.pause()
