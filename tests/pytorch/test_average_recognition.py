@@ -14,6 +14,7 @@ from torch.optim.swa_utils import AveragedModel
 from harness.torch_training import read_state_dict, start_cluster
 from pullpush import Worker
 from pullpush.protocol.average_keys import MAX_KEY_COUNT, AverageKeys, Keys, add_reports
+from pullpush.worker.torch.copy_search import find_copies
 from pullpush.worker.torch.instances import find_instances
 from pullpush.worker.torch.moving_averages import MovingAverages
 
@@ -286,3 +287,11 @@ def test_frozen_heap_hides_no_instance():
         assert any(instance is model for instance in find_instances(nn.Sequential))
     finally:
         gc.unfreeze()
+
+
+def test_parameter_is_no_flat_copy_of_a_smaller_layer():
+    """OTHER-1202."""
+    model = torch.nn.Sequential(torch.nn.LayerNorm(37), torch.nn.Linear(37, 74), torch.nn.LayerNorm(74))
+    optimizer = torch.optim.SGD(model.parameters(), 0.02)
+    names = [found.name or "" for found in find_copies(model, [])]
+    assert not [name for name in names if "param_groups" in name], optimizer

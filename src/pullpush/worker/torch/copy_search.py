@@ -190,6 +190,8 @@ class _Search:
                 matches = by_shapes.get(tuple(array.shape for array in arrays), [])
             elif not (_is_numeric_array(value) or _describe_tensor(value)):
                 continue
+            elif torch.as_tensor(value).data_ptr() in self._addresses:  # Its later parts have other addresses.
+                continue
             elif value.ndim > 1:
                 get_average = partial(_get_as_list, get_average)
                 matches = [[source] for source in matrices.get(tuple(value.shape), {}).values()]
