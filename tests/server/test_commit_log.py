@@ -7,6 +7,7 @@ import random
 import re
 import secrets
 import signal
+import time
 
 import msgspec
 import pytest
@@ -101,6 +102,21 @@ def test_etcd_log_swaps_only_for_the_newest_epoch_and_head(etcd_cluster):
             await check_random_operations(log, 0)
 
     asyncio.run(check_log())
+
+
+def test_suspicion_from_before_an_election_deposes_nobody(etcd_cluster):
+    """OTHER-1201."""
+
+    async def campaign():
+        async with open_etcd_log(etcd_cluster.config) as first, open_etcd_log(etcd_cluster.config) as second:
+            second.probed_at = {"first": time.monotonic()}
+            assert await first.acquire_leadership("first", set())
+            for _ in range(2):
+                assert await second.acquire_leadership("second", {"first"}) is None
+            second.probed_at = {"first": time.monotonic()}
+            assert await second.acquire_leadership("second", {"first"})
+
+    asyncio.run(campaign())
 
 
 def test_long_lease_of_an_overload_ends_early_once_the_backoff_has_decayed(etcd_cluster, monkeypatch):

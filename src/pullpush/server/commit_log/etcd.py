@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
+import time
 from base64 import b64decode
 from collections.abc import Callable, Set
 from typing import Any
@@ -100,6 +102,9 @@ class EtcdLog(CommitLog):
         self._damaged_name = ""
         self._lease_id = ""
         self._leader_value = ""
+        self._leader_lease_id = ""
+        self._leader_seen_at = -math.inf
+        """When this process first read the leader key with `_leader_lease_id`."""
         """The value of the leader key at the last campaign."""
         self._shortest_lease_id = ""
         """The last lease of another coordinator that had no backoff, so that its expiry needs no polling."""
@@ -244,6 +249,9 @@ class EtcdLog(CommitLog):
             calls.append(grant_lease())
         entry, *grants = await gather_all(calls)
         self._leader_value = entry.get("value", "")
+        if entry.get("lease", "") != self._leader_lease_id:
+            self._leader_lease_id, self._leader_seen_at = entry.get("lease", ""), time.monotonic()
+        lost = {other for other in lost if self.probed_at.get(other, math.inf) >= self._leader_seen_at}
         if entry and entry["value"] not in map(encode_base64, (name, *lost)) and not await self._is_overdue(entry):
             return None
         is_granted = grants and grants[0]["header"]["cluster_id"] == self.cluster_id

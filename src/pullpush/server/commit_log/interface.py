@@ -3,7 +3,7 @@
 import zlib
 from abc import ABC, abstractmethod
 from base64 import b64decode, b64encode
-from collections.abc import Set
+from collections.abc import Mapping, Set
 
 import msgspec
 
@@ -99,6 +99,8 @@ class CommitLog(ABC):
     """If set, replies of any other etcd cluster are ignored. `acquire_leadership` sets it."""
     newest_id = NO_LOG_ID
     """The newest id that the replicas have reported. `acquire_leadership` skips the clusters that it supersedes."""
+    probed_at: Mapping[str, float] = {}
+    """When the probe began on which each opinion in `lost` rests. One from before an election says nothing about it."""
     registered_id = NO_LOG_ID
     """The log's own id, as of `acquire_leadership` or `register_id`."""
 

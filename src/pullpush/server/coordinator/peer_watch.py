@@ -1,6 +1,7 @@
 """The coordinators' direct view of each other, which finds a lost leader before its lease expires."""
 
 import asyncio
+import time
 from collections import Counter
 
 from pullpush.concurrency import TRANSIENT_ERRORS, Signal, maintain_tasks, race
@@ -32,6 +33,8 @@ class PeerWatch:
         """By suspect: its host if that is lost or frozen, and with a lost one the lost aggregator hosts of its site."""
         self.silent_aggregators: dict[str, set[str]] = {}
         """By suspect: the aggregators of its site that have answered no ping while its reply was overdue."""
+        self.probed_at: dict[str, float] = {}
+        """By peer: the monotonic time at which its last completed probe began."""
         self.changed = Signal()
         self._peer_suspects: dict[str, set[str]] = {}
 
@@ -99,7 +102,7 @@ class PeerWatch:
     async def _probe_peer(self, name: str) -> None:
         while True:
             lease_seconds = self._lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
-            known_suspects = self.suspects | {name}
+            known_suspects, started_at = self.suspects | {name}, time.monotonic()
             try:
                 async with asyncio.timeout(lease_seconds):
                     self._peer_suspects[name] = await race(
@@ -113,6 +116,7 @@ class PeerWatch:
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self._peer_suspects.pop(name, None)
                 self.suspects.add(name)
+            self.probed_at[name] = started_at
             self.changed.notify()
             # A takeover waits for this peer's opinion of a new suspect.
             await self.changed.wait_until(lambda: self.suspects - known_suspects, PROBE_SECONDS)  # noqa: B023

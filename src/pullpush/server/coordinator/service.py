@@ -135,6 +135,7 @@ class Coordinator(Service):
             try:
                 self._eligibility.check_eligibility(is_elected=False)
                 self._log.newest_id = self._replica_view.log_id
+                self._log.probed_at = dict(watch.probed_at)
                 epoch = await self._log.acquire_leadership(self.name, lost := watch.get_lost())
                 self._problem = "standby"
                 if epoch is not None:
