@@ -188,9 +188,7 @@ class _Search:
                 if not all(map(_is_numeric_array, arrays)):
                     continue
                 matches = by_shapes.get(tuple(array.shape for array in arrays), [])
-            elif not (_is_numeric_array(value) or _describe_tensor(value)):
-                continue
-            elif torch.as_tensor(value).data_ptr() in self._addresses:  # Its later parts have other addresses.
+            elif not self._is_candidate(value):
                 continue
             elif value.ndim > 1:
                 get_average = partial(_get_as_list, get_average)
@@ -201,6 +199,11 @@ class _Search:
             candidates = [_pair_matching_tensors(view, view.list_items(), sources) for view, sources in views]
             copies += self._create_copies(candidates, value)
         return copies
+
+    def _is_candidate(self, value: Any) -> bool:
+        """Excludes a tensor at a skipped address as a whole, since its later parts have other addresses."""
+        is_array = _is_numeric_array(value) or _describe_tensor(value)
+        return bool(is_array) and torch.as_tensor(value).data_ptr() not in self._addresses
 
     def _list_sources(self, items: list[tuple[Hashable, Any]]) -> list[list[Tensor]]:
         """Returns the lists of tensors that match `items` by their keys, or otherwise by their order."""
