@@ -230,3 +230,10 @@ def test_one_slow_round_does_not_move_the_stops(clock):
 
 def test_steps_get_half_of_the_round_after_a_slow_first_upload(clock):
     assert find_stop_time(clock, create_timer(clock, [99.0])) == pytest.approx(DEADLINE / 2, abs=1e-3)
+
+
+def test_paused_aggregator_of_a_small_model_leaves_no_large_window(clock):
+    """The round after the pause has the reserve of a miss."""
+    rounds = simulate_site(clock, [0.01] * 4 + [9.0] + [0.01] * 4)
+    assert np.ptp(rounds[5][0]) < 0.05
+    assert min(stops.min() for stops, _ in rounds[6:]) > DEADLINE - 0.05
