@@ -51,6 +51,9 @@ One file per design decision, with the options that were tried and those that fa
 | | [step-overhead](step-overhead.md), [rule-time](rule-time.md), [memory-passes](memory-passes.md) | The worker's cost per step; the rules' CPU time; passes over the model between rounds |
 | | [operation-times](operation-times.md) | How long joining, `export`, `verify` and `archive` take |
 | | [where-the-time-goes](where-the-time-goes.md) | What a round of 256 workers on separate machines waits for |
+| | [transfer-order](transfer-order.md), [site-traffic](site-traffic.md) | Servers' copies go before the downloads; what leaves the leader's site |
+| | [leader-cpu](leader-cpu.md), [lease-backoff](lease-backoff.md) | The leader's CPU time for each worker, up to 4,096; timeouts under an overload |
+| | [limits-of-the-round](limits-of-the-round.md) | Long runs, many tensors and saturated sites |
 | | [download-relay](download-relay.md) | Workers relay the download |
 | | [staggered-stops](staggered-stops.md) | Workers stop in turn |
 | | [rule-state-delta](rule-state-delta.md) | The rule's state as a delta |
