@@ -81,6 +81,13 @@ def test_equal_generators_stay_equal_and_others_stay_different(create_generator,
     assert read_batches(create_loader(), 3, 1) == batches[10:]
 
 
+def test_generator_in_a_closure_stays_equal_to_its_partner():
+    """WRONG-1053"""
+    first, second = (RandomTransform(random.Random(0)) for _ in range(2))
+    batches = read_batches(DataLoader(Draws(first, lambda index: second(index + 1)), None), 1, 1)
+    assert all(one == other for one, other in batches)
+
+
 GLOBAL_SETTINGS = SimpleNamespace(generator=None)
 GLOBAL_SETTING = -1
 
