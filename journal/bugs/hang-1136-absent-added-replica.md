@@ -19,6 +19,10 @@ A running leader whose write waits for the absent host ends its term for such an
 
 The recovery starts again within its epoch. With a new election, another coordinator could win that has not received the edit.
 
+**A remainder in the first fix** was found by a test of that fix (3 of 3 runs). If the absent host also had an etcd member, the recovery refused the removal, since etcd would lose its majority. That check ends once the leader's host has the new bundle, but the recovery started again only for a different edit.
+Comparing the bundle's arrival too would have covered only this refusal, and starting again at each repeated request could starve a slow recovery. So each repeated request is validated again, with one read of the replicas' statuses, and the recovery starts again once it passes.
+A restart of all replicas still blocks the removal: see [HANG-1251](hang-1251-absent-replica-after-restart.md).
+
 **Cost.** Such a removal takes a failover, about 2 s on loopback. Only edits of the cluster file take this path; `Client.change_membership` needs a leader for its read.
 
 **Tests.** `tests/cli/test_absent_added_replica.py`.

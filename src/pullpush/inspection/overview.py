@@ -47,7 +47,7 @@ class Overview(Struct, kw_only=True):
     reason: str
     round: int | None = None
     may_have_later_rounds: bool = False
-    """Whether `round` is only the last round in this machine's directories, since no replica answers."""
+    """Whether `round` comes only from this machine's directories, or from one of the replicas' hosts."""
     planned_rounds: int | None = None
     """`run.rounds`, less the rounds skipped so far for `finish_by`, plus the calibration rounds."""
     model_hash: str | None = None

@@ -27,7 +27,10 @@ def format_overview(overview: Overview) -> str:
             if skipped_count > 0:  # A calibration round adds a commit.
                 text += f"; {skipped_count} skipped for finish_by"
         if overview.may_have_later_rounds:
-            text += " on this machine's disk; no replica answers, so the run may have later rounds"
+            if any(replica.free_bytes is not None for replica in overview.replicas.values()):
+                text += "; no second replica host answers, so the run may have later rounds"
+            else:
+                text += " on this machine's disk; no replica answers, so the run may have later rounds"
         rows += [("Round", text), ("Model hash", str(overview.model_hash))]
     if overview.accuracy is not None:
         rows.append(("Accuracy", f"{overview.accuracy:.2%}"))

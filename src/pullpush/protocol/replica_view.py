@@ -8,7 +8,7 @@ from typing import TypeVar
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
-from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
+from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership, has_several_replica_hosts
 from pullpush.protocol.messages import ReplicaStatus, RunFailure
 from pullpush.protocol.name_claims import is_superseded
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
@@ -338,9 +338,10 @@ class ReplicaView:
             return f"{', '.join(loading)} is still reading its disk"
         if self._replaced:
             return "; ".join(f"{name} {problem}" for name, problem in sorted(self._replaced.items()))
-        remedy = (
-            f"if that replica is permanently lost, `pullpush resume --round {self.resumable_round}` continues without "
-            "its rounds"
+        remedy = "if that replica is permanently lost, " + (
+            "start an empty replacement, even if you have deleted its entry; the run needs two replica hosts"
+            if self._lacks_second_host()
+            else f"`pullpush resume --round {self.resumable_round}` continues without its rounds"
         )
         if extra_names := set(self.list_absent()) - self.replica_sets.names:
             return f"{', '.join(sorted(extra_names))} was added after the newest round here: start it, or, {remedy}"
@@ -348,6 +349,15 @@ class ReplicaView:
         if unlisted := ", ".join(name for name in self.list_absent() if name not in known_names):
             return f"{unlisted} is not in {self._config.path}: list it until the run commits again, or, {remedy}"
         return remedy
+
+    def _lacks_second_host(self) -> bool:
+        """Returns whether a majority answers from only one of several replica hosts, which `resume` refuses."""
+        servers = self._config.document.servers
+        return (
+            self.replica_sets.has_majority(self.current_statuses)
+            and has_several_replica_hosts(servers)
+            and not has_several_replica_hosts(spec for spec in servers if spec.name in self.current_statuses)
+        )
 
     def describe_unready(self) -> str:
         """Returns the cause for each replica that is not ready."""

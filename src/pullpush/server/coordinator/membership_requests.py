@@ -68,6 +68,8 @@ class MembershipRequests:
         self._host_removal: Sequence[FileVersion] = ()
         """An edit that leaves all replicas on one host, and that has arrived during the current recovery."""
         self._host_removal_changed = Signal()
+        self._refused_state: tuple[Record, Membership] | None = None
+        """The head and the membership with which the current recovery has refused `_host_removal`."""
         service.add_message_route(routes.MEMBERSHIP, self._handle_read)
         service.add_message_route(routes.PROVISIONAL_MEMBERSHIP, self._handle_provisional_read)
         service.add_message_route(routes.CHANGE_MEMBERSHIP, self._handle_change)
@@ -93,13 +95,13 @@ class MembershipRequests:
         self._is_recovering = True
         try:
             while True:
-                edit = self._host_removal
+                edit, self._refused_state = self._host_removal, None
                 next_edit = self._host_removal_changed.wait_until(lambda: self._host_removal is not edit)  # noqa: B023
                 result: Leader | bool = await race(create_leader(), next_edit)
                 if isinstance(result, Leader):
                     return result
         finally:
-            self._is_recovering, self._host_removal = False, ()
+            self._is_recovering, self._host_removal, self._refused_state = False, (), None
 
     async def commit_host_removal(
         self, replicas: ReplicaGroup, view: ReplicaView, head: Record, membership: Membership
@@ -108,9 +110,27 @@ class MembershipRequests:
 
         A majority must have promised `replicas.ballot`. It suffices for this change, which needs no committed `head`.
         """
-        if not (versions := self._host_removal):
+        if not self._host_removal:
             return membership
-        known, config, generation = self._known_servers, self._service.config, view.resumption.generation
+        edited = await self._plan_host_removal(self._host_removal, head, membership)
+        self._refused_state = None if edited else (head, membership)
+        if not edited:
+            return membership
+        known, generation = self._known_servers, view.resumption.generation
+        # A predecessor may have stored the removal, but ended before the replicas learned that it is committed.
+        changed = assign_position(membership, edited, known.server_list, generation) or membership
+        if has_several_replica_hosts(changed.servers):
+            return membership
+        accepted = AcceptedMembership(generation, replicas.ballot, changed)
+        await replicas.store_on_majority(view.replica_sets, routes.SET_MEMBERSHIP, accepted)
+        known.learn_list(ServerList.from_membership(changed))
+        return changed
+
+    async def _plan_host_removal(
+        self, versions: Sequence[FileVersion], head: Record, membership: Membership
+    ) -> Membership | None:
+        """Returns `membership` with the edit `versions`, or reports the refusal and returns None."""
+        known, config = self._known_servers, self._service.config
         full_view, copies = await read_round_copies(ReplicaSource(self._service.transport).read_view)
         state = ClusterState(
             voters=(head.membership or membership).replicas,
@@ -124,15 +144,16 @@ class MembershipRequests:
             validate_change(moved, edited := plan_file_change(moved, versions, config), config, state)
         except RefusedError as error:
             self._report_refusal(error)
-            return membership
-        # A predecessor may have stored the removal, but ended before the replicas learned that it is committed.
-        changed = assign_position(membership, edited, known.server_list, generation) or membership
-        if has_several_replica_hosts(changed.servers):
-            return membership
-        accepted = AcceptedMembership(generation, replicas.ballot, changed)
-        await replicas.store_on_majority(view.replica_sets, routes.SET_MEMBERSHIP, accepted)
-        known.learn_list(ServerList.from_membership(changed))
-        return changed
+            return None
+        return edited
+
+    async def _needs_recovery_restart(self, versions: Sequence[FileVersion]) -> bool:
+        """Returns whether the removal `versions` is new, or was refused and is valid now, as after a bundle's copy."""
+        if versions != self._host_removal:
+            return True
+        if not (state := self._refused_state):
+            return False
+        return bool(await self._plan_host_removal(versions, *state)) and state is self._refused_state
 
     async def apply_own_file(self, term: Term) -> None:
         """Commits this host's pending edit before `term` opens a round, since the old `finish_by` may have passed."""
@@ -253,7 +274,7 @@ class MembershipRequests:
         return membership
 
     async def _handle_file(self, call: Call, versions: list[FileVersion]) -> Membership:
-        if self._is_recovering and self._is_host_removal(versions) and versions != self._host_removal:
+        if self._is_recovering and self._is_host_removal(versions) and await self._needs_recovery_restart(versions):
             self._host_removal = versions
             self._host_removal_changed.notify()
         leader = self._get_leader()
