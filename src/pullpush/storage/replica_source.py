@@ -22,6 +22,7 @@ from pullpush.protocol.records import NO_RESUMPTION, Commit, Record, Resumption,
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.storage.sources import RECORD_BATCH_SIZE, NoIntactCopyError, Source, check_parent
+from pullpush.storage.transfer_monitor import TransferMonitor
 from pullpush.transport.client import Transport
 
 if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
@@ -37,13 +38,14 @@ _Result = TypeVar("_Result")
 
 
 class ReplicaSource(Source):
-    """Reads from the replicas, preferring the replica in `site` and avoiding those that failed recently."""
+    """Reads from the replicas, preferring the replica in `site` and avoiding recently failed or slow ones."""
 
     def __init__(self, transport: Transport, site: str | None = None, excluded: str | None = None) -> None:
         self._transport = transport
         self._site = site
         self._excluded = excluded
         self._failed_at: dict[str, float] = {}
+        self.monitor = TransferMonitor(transport, self.list_replicas, self.record_failure)
         self._semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_READS_PER_REPLICA))
         self._call_semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_CALLS_PER_REPLICA))
         self._resumptions: dict[int, Resumption] = {}
@@ -96,7 +98,9 @@ class ReplicaSource(Source):
         """Returns the first valid reply to a request."""
 
         async def fetch_from(name: str) -> Bytes:
-            payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
+            with self.monitor.measure_transfer(name, path) as transfer:
+                payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
+                transfer.byte_count = 0 if body else len(payload)  # A probe sends no body.
             if is_valid and not is_valid(payload):
                 raise IntegrityError(f"{path} from {name} does not match the committed record")
             return payload
