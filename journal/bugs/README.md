@@ -52,6 +52,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [LOSS-1016: a repeated `run` moved the user's files out of `run.data_directory`](loss-1016-moved-dataset.md)
 - [LOSS-1130: `init` moved a stopped replica while another was behind](loss-1130-move-of-a-stopped-host.md)
 - [LOSS-1160: the first round after a second host was added could be on one host](loss-1160-round-after-added-host.md)
+- [LOSS-1250: replacing a second disk during a copy can destroy a round's last copy](loss-1250-second-replaced-disk.md)
 
 ## Wrong results
 
@@ -231,7 +232,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [WRONG-1101: a look at a rejected run made the gate pass it](wrong-1101-other-metric-overrules-gate.md)
 - [WRONG-1102: the preconditioner's pass left cached values in the model](wrong-1102-stale-cache.md)
 - [WRONG-1103: a backbone that the loop froze kept moving](wrong-1103-frozen-later.md)
-- [WRONG-1104: a parameter that the loop clamps is committed outside its range (open)](wrong-1104-clamped-parameter.md)
+- [WRONG-1104: a parameter that the loop clamps is committed outside its range](wrong-1104-clamped-parameter.md)
 - [WRONG-1105: the clip's limit decayed to zero](wrong-1105-clip-decays.md)
 - [WRONG-1106: with Adam, outputs of different scales in one layer cost 17 points](wrong-1106-outputs-of-different-scales.md)
 - [WRONG-1107: after a kill in the last round, the last checkpoint is an old local model](wrong-1107-last-checkpoint-after-a-late-restart.md)
@@ -256,6 +257,14 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [WRONG-1155: the preview of a schedule causes the side effects of later steps](wrong-1155-preview-has-side-effects.md)
 - [WRONG-1156: after a restart, `on_round_start` sees the script's initial model](wrong-1156-start-hook-sees-initial-model.md)
 - [WRONG-1157: a restored `requires_grad` skips the code that it guards](wrong-1157-restored-flags-skip-guarded-code.md)
+- [WRONG-1260: the checks of a schedule step the script's own inner scheduler](wrong-1260-checks-step-the-real-scheduler.md)
+- [WRONG-1261: a restart takes its first step with the initial `requires_grad`](wrong-1261-restart-steps-with-initial-flags.md)
+- [WRONG-1262: a loop that calls its sampler's `set_epoch` fails its audits](wrong-1262-sampler-epoch-fails-audits.md)
+- [WRONG-1263: a clamp is repeated with the bounds of an earlier step](wrong-1263-stale-clamp-bounds.md)
+- [WRONG-1264: `copy_` of a number raises after a step](wrong-1264-observer-raises-on-scalar-copy.md)
+- [WRONG-1265: a `LambdaLR` with a bound method is refused](wrong-1265-scheduler-copy-includes-the-trainer.md)
+- [WRONG-1266: a stream is reopened although nothing has changed](wrong-1266-stream-reopened-without-a-change.md)
+- [WRONG-1267: restoring the flags after the top of the epoch left layers frozen](wrong-1267-late-restoration-freezes-layers.md)
 
 ## Accuracy
 
@@ -456,6 +465,15 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [HANG-1135: `revoke` beside a `drain` in flight paused the run](hang-1135-revoke-beside-drain.md)
 - [HANG-1136: an added replica that never starts cannot be removed after the leader restarts](hang-1136-absent-added-replica.md)
 - [HANG-1142: a pause for second replays never ended after one missed request](hang-1142-paused-run-has-no-witness.md)
+- [HANG-1003: after retention, a replica with one damaged file never loads](hang-1003-damage-after-retention.md)
+- [HANG-1004: a lower `min_local_steps` or `deadline_seconds` did not reach the open round](hang-1004-lowered-pacing-ignored.md)
+- [HANG-1070: an aggregator's receipts travelled in one message](hang-1070-receipts-in-one-message.md)
+- [HANG-1071: a worker with a slow uplink missed every round after a restart](hang-1071-slow-uplink-never-delivers.md)
+- [HANG-1072: a worker with a slow downlink that fell behind downloaded snapshots forever](hang-1072-worker-repeats-snapshots.md)
+- [HANG-1073: on overloaded cores, leaders deposed each other and no round committed](hang-1073-leases-under-overload.md)
+- [HANG-1231: a site that returned over a capped link stalled the other sites, and did not catch up](hang-1231-returning-site-stalls-run.md)
+- [HANG-1232: readers keep using a replica that only sends slowly](hang-1232-slow-replica-stays-first.md)
+- [HANG-1251: an added replica that never starts cannot be removed after the other replicas restart](hang-1251-absent-replica-after-restart.md)
 
 ## Other bugs
 
@@ -481,6 +499,18 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [OTHER-1001: a repeated `init` refused a move that was in force](other-1001-repeated-move.md)
 - [OTHER-1010: a moved archive was adopted only if its path sorted later, and only S3 URLs worked](other-1010-moved-archive-and-other-schemes.md)
 - [OTHER-1153: a wrapper with an auxiliary dataset was refused](other-1153-auxiliary-dataset.md)
+- [OTHER-1070: a failover made the other sites upload again](other-1070-failover-repeated-uploads.md)
+- [OTHER-1071: after a short congestion, workers stopped early for the rest of the run](other-1071-stagger-outlasts-congestion.md)
+- [OTHER-1072: the workers' uploads made a coordinator count as slow](other-1072-busy-host-found-slow.md)
+- [OTHER-1073: a large site behind a saturated aggregator was often not sealed](other-1073-saturated-site-not-sealed.md)
+- [OTHER-1073, first half: with 64 MiB of buffers, an aggregator used 1.4 GB where the manual gave 0.2](other-1073-aggregator-memory-with-buffers.md)
+- [OTHER-1200: `status` named a storage outage only 3 s after the seal](other-1200-late-storage-outage-status.md)
+- [OTHER-1201: a coordinator that had just started was deposed for having been down](other-1201-new-leader-deposed-by-old-suspicion.md)
+- [OTHER-1202: the model's own vectors were traced as moving averages](other-1202-parameters-traced-as-averages.md)
+- [OTHER-1210: the leader yielded while a large fleet was still connecting](other-1210-leader-yields-at-a-large-start.md)
+- [OTHER-1230: a replica's catch-up, `log` and `verify` held every record in memory](other-1230-history-in-memory.md)
+- [OTHER-1240: a site behind a saturated link loses its only aggregator](other-1240-slow-site-loses-its-aggregator.md)
+- [OTHER-1241: the lead left a slow host, but its aggregator stayed in use](other-1241-slow-host-keeps-its-aggregator.md)
 
 ## Tests
 

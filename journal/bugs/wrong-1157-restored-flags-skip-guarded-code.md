@@ -6,13 +6,9 @@ A script ran `backbone.requires_grad_(True).train()` only if the backbone was fr
 
 The first fix also restored the modes that had changed along with a flag. Any other statement under such a guard was still skipped. Restoring the flags after the script's code had been rejected, because an assignment of the initial value cannot be seen in the flag.
 
-## The fix
+## An attempt that was undone
 
-A torch function mode sees that assignment. A restarted worker now leaves the flags alone until the script requests its first batch, and then restores those that it has not assigned. A guard at the top of the epoch therefore fires as in the first process.
-The modules whose mode the script has not changed get the recorded one.
+A torch function mode sees that assignment. So a restarted worker left the flags alone until its first step, and later only until its first batch, and then restored those that the script had not assigned.
+The first form crashed other scripts ([WRONG-1261](wrong-1261-restart-steps-with-initial-flags.md)), and the second left layers frozen ([WRONG-1267](wrong-1267-late-restoration-freezes-layers.md)).
 
-## What stays open
-
-A guard inside a batch, or in a callback of the Hugging Face Trainer, sees the restored flags, and is an expected failure. Restoring them only after a step crashed other scripts ([WRONG-1261](wrong-1261-restart-steps-with-initial-flags.md)).
-
-Tests: `test_restart_runs_the_code_under_a_test_of_a_flag` and `test_restart_keeps_a_flag_that_its_first_epoch_assigns` in tests/pytorch/test_loop_record.py.
+The flags are restored before the top of the epoch again, and the bug is open: `test_restart_runs_the_code_under_a_test_of_a_flag` in tests/pytorch/test_loop_record.py is an expected failure.

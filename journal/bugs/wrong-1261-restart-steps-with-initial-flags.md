@@ -22,3 +22,5 @@ No step is undone any more. Code that tests a flag inside a batch is skipped aga
 The code at the top of a restart's first epoch sees the initial flags, so a list of trainable parameters that it builds is the initial one for that epoch. No order serves both that code and a guard; the guard's harm lasts longer.
 
 Test: `test_first_batch_of_a_restart_has_the_recorded_flags_and_modes` in tests/pytorch/test_loop_record.py.
+
+That choice caused [WRONG-1267](wrong-1267-late-restoration-freezes-layers.md), so the third option replaced it.

@@ -353,7 +353,9 @@ def create_status(round_number, attempt="1-a", is_ready=True):
 def test_start_condition_names_the_replica_that_it_waits_for(status, expected_message):
     statuses = {"replica-0": create_status(5), "replica-1": create_status(5), "replica-2": status}
     config = SimpleNamespace(
-        servers=statuses, get_servers=lambda role: [SimpleNamespace(name=name) for name in statuses]
+        servers=statuses,
+        get_servers=lambda role: [SimpleNamespace(name=name) for name in statuses],
+        document=SimpleNamespace(servers=()),
     )
     with pytest.raises(UnavailableError, match=expected_message):
         check_replicas_agree(ReplicaView(config, {name: status for name, status in statuses.items() if status}))

@@ -30,7 +30,7 @@ def remove_records(cluster):
 
 
 def train_epochs(cluster, begin_epoch, stop_epoch=None, *, has_backbone=True):
-    """Returns whether the first layer was trainable in both kept steps of each epoch."""
+    """Returns whether the first layer was trainable in each epoch."""
     model = create_model()
     optimizer = torch.optim.SGD((model if has_backbone else model[1]).parameters())
     flags = []
@@ -41,11 +41,11 @@ def train_epochs(cluster, begin_epoch, stop_epoch=None, *, has_backbone=True):
                 break
             begin_epoch(epoch, model, optimizer)
             step_flags = {}
+            flags.append(model[0].weight.requires_grad)
             for _ in batches:
                 step_flags[worker.step_count] = model[0].weight.requires_grad
                 optimizer.step()
-            assert step_flags[0] == step_flags[1]
-            flags.append(step_flags[0])
+            assert step_flags[0] == step_flags[1] == flags[-1]
     return flags
 
 
@@ -107,10 +107,8 @@ def test_first_batch_of_a_restart_has_the_recorded_flags_and_modes(cluster, assi
     train_until(None)
 
 
-BATCH_GUARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1157: a batch has the restored flags")
-
-
-@pytest.mark.parametrize("guard", ["epoch", pytest.param("batch", marks=BATCH_GUARD), "assignment"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1157: the code sees the restored flags")
+@pytest.mark.parametrize("guard", ["epoch", "batch", "assignment"])
 def test_restart_runs_the_code_under_a_test_of_a_flag(cluster, guard):
     """WRONG-1157"""
 
@@ -147,6 +145,30 @@ def test_restart_keeps_a_flag_that_its_first_epoch_assigns(cluster):
 
     assert train_epochs(cluster, begin_epoch, 2) == [False, True]
     assert train_epochs(cluster, begin_epoch) == [False, False]
+
+
+@pytest.mark.parametrize("is_guarded", [False, True])
+def test_restarts_in_and_after_the_unfreezing_epoch_keep_the_layer_trainable(tmp_path, is_guarded):
+    """WRONG-1267. The first restart finds a record from the frozen epoch."""
+
+    def train_until(stop_epoch):
+        model = create_model()
+        optimizer = torch.optim.SGD(model.parameters())
+        with Worker(model, optimizer, cluster.config.path, index=0, epochs=4) as worker:
+            for epoch, batches in worker.iterate_epochs([None]):
+                if epoch == stop_epoch:
+                    break
+                if epoch == 0:
+                    model[0].requires_grad_(False)
+                elif not model[0].weight.requires_grad if is_guarded else epoch == 1:
+                    model[0].requires_grad_(True)
+                for _ in batches:
+                    assert model[0].weight.requires_grad == (epoch >= 1)
+                    optimizer.step()
+
+    with start_cluster(tmp_path, create_model(), rounds=4, local_steps=2, algorithm=PLAIN_AVERAGE) as cluster:
+        for stop_epoch in (1, 2, None):
+            train_until(stop_epoch)
 
 
 def test_restart_that_lacks_an_added_group_is_refused(cluster):

@@ -2,25 +2,21 @@
 
 import contextlib
 import logging
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import Any
 
 import msgspec
-import torch
 from msgspec.structs import replace
 from torch import Tensor
 from torch.optim import Optimizer
 
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import append_digest, read_checked, write_in_place
-from pullpush.worker.torch.call_observer import CallObserver
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.tensors import list_optimizer_parameters
 
 _logger = logging.getLogger(__name__)
-_SET_FLAG = vars(torch._C.TensorBase)["requires_grad"].__set__
 
 
 class _Facts(msgspec.Struct, frozen=True):
@@ -73,43 +69,18 @@ class LoopRecord:
         self._modes: dict[str, bool] = {}
         self._has_finished_round = False
         self._bounds.by_name = {name: (float(lower), float(upper)) for name, (lower, upper) in newest.bounds.items()}
-        self.is_restoring = False
-        """Whether `restore_flags` is due before the next batch."""
-        self._pending_flags: dict[Tensor, bool] = {}
-        """The recorded flags of the parameters whose flag this process has not assigned."""
-        self._observer = CallObserver(self._record_assignment)
 
-    def begin_restoring(self, schedule_round: int) -> None:
-        """Call before the script's code at the top of its first epoch, which may test the flags and assign them."""
+    def restore_flags(self, schedule_round: int) -> None:
+        """Call before the script's code at the top of its first epoch. Repeats what earlier epochs did to the flags."""
         if self._has_finished_round:
             return
         if schedule_round < self._facts.schedule_round:  # The run was resumed from an earlier round.
             self._facts = replace(self._facts, schedule_round=0, requires_grad={}, training={})
+        for name, parameter in self._get_optimized_parameters().items():
+            parameter.requires_grad_(self._facts.requires_grad.get(name, parameter.requires_grad))
+        for name, module in self._model.named_modules() if self._facts.training else ():
+            module.training = self._facts.training.get(name, module.training)
         self._flags, self._modes = self._read_flags(), self._read_modes()
-        parameters, recorded = self._get_optimized_parameters(), self._facts.requires_grad
-        self._pending_flags = {
-            parameters[name]: recorded[name] for name, flag in self._flags.items() if recorded.get(name, flag) != flag
-        }
-        self.is_restoring = bool(recorded)
-        if self._pending_flags:
-            self._observer.start()
-
-    def restore_flags(self) -> None:
-        """Call before the first batch. Sets the flags that the script has not assigned, and the modules' modes."""
-        self.close()
-        pending_flags, self._pending_flags = self._pending_flags, {}
-        for parameter, flag in pending_flags.items():
-            parameter.requires_grad_(flag)
-        # A script that has itself assigned other flags than the recorded ones has also selected their modes.
-        if pending_flags or self._facts.requires_grad.items() <= self._read_flags().items():
-            for name, module in self._model.named_modules():
-                if module.training == self._modes.get(name):
-                    module.training = self._facts.training.get(name, module.training)
-
-    def close(self) -> None:
-        """Stops observing the script's assignments."""
-        self._observer.stop()
-        self.is_restoring = False
 
     def record_round(self, schedule_round: int) -> None:
         """Call after a round's steps. Raises ConfigError if an earlier process trained a parameter that this lacks."""
@@ -142,10 +113,6 @@ class LoopRecord:
         """Call after the run."""
         with contextlib.suppress(OSError):
             self._path.unlink()
-
-    def _record_assignment(self, function: Any, arguments: Sequence[Any], *_: object) -> None:
-        if function in (Tensor.requires_grad_, _SET_FLAG):
-            self._pending_flags.pop(arguments[0], None)
 
     def _get_optimized_parameters(self) -> dict[str, Tensor]:
         parameters = list_optimizer_parameters(self._optimizer)

@@ -217,8 +217,6 @@ class Worker:
 
     def close(self) -> None:
         """Leaves the run and detaches from the optimizer and the scheduler."""
-        if self._loop_record:
-            self._loop_record.close()
         self._driver.close()
         self._local_round.close()
         if self._ranks.is_first:
@@ -297,8 +295,6 @@ class Worker:
     def prepare_batch(self) -> bool:
         """Synchronizes if the round is over. Returns False at the end of the run or of the current epoch."""
         self._begin_first_round()
-        if self._loop_record and self._loop_record.is_restoring:
-            self._loop_record.restore_flags()
         while current := self.round:
             if self._epoch not in (None, self._length.locate(current.schedule_round, "epoch")):
                 self._local_round.pause()
@@ -327,12 +323,12 @@ class Worker:
         return self._move_batch(batch) if self._move_batch else batch
 
     def restore_frozen_parameters(self) -> None:
-        """After a restart, begins to restore the loop's changes of `requires_grad`. Does nothing after one round.
+        """After a restart, restores the loop's changes of `requires_grad`. Does nothing after one round.
 
         A framework calls it again if the script's set-up code runs after the first `begin_epoch`.
         """
         if self._loop_record and self.round:
-            self._loop_record.begin_restoring(self.round.schedule_round)
+            self._loop_record.restore_flags(self.round.schedule_round)
 
     def _begin_first_round(self) -> None:
         if self._local_round.has_begun:
