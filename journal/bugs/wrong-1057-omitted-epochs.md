@@ -20,9 +20,9 @@ Following the first and the third is impossible. An epoch that ends inside a rou
 | Call the trainers' epoch hooks for them | A hook that clusters the data would run 89 times in each restart and each replay. |
 | Reset the flags before each epoch, and refuse a script that does not set them again | It refuses scripts that are right without a restart. |
 | Restore the flags after the script's code at the top of the epoch | It overrides a script that freezes a layer again in that epoch. |
-| Restore them before that code | It skipped code that tests them ([WRONG-1157](wrong-1157-restored-flags-skip-guarded-code.md)). |
+| Restore those that this code leaves unassigned | Undone: it left layers frozen ([WRONG-1267](wrong-1267-late-restoration-freezes-layers.md)). |
 | Yield an epoch whose `==` is true for every skipped epoch | Not built. It runs only the first branch of an `elif`, and repeats what the commit already has, such as a reinitialization. |
-| **Restore those that this code leaves unassigned** | Chosen. It applies only to the optimizer's parameters, because scripts guard `add_param_group` by `requires_grad`. A group that is still missing after a round is refused. |
+| **Restore them before that code** | Chosen. It applies only to the optimizer's parameters, because scripts guard `add_param_group` by `requires_grad`. A group that is still missing after a round is refused. |
 
 ## What remains
 
