@@ -237,16 +237,103 @@ The disk takes 22 ms, so my guess that fsync was a large part of this interval w
 Each change of release 0.8.0 was measured alone, mostly on one machine. What do they give together against 881f67f, alternated on the same machines? What do two aggregators a site, a frozen leader and 1,000 workers cost now?
 The fleet is that of the fourth question. The machines for 1,000 workers are added only for the last run.
 
+## Release 0.8.0
+
+Measured at a046ee93, whose later commits do not change a round without faults. Each run has five rounds of warm-up and ten measured ones, and the workers have the launcher's niceness. The machines lost 9% of their busy time to other tenants in the median, and the worst over 100%.
+The idle time omits the interval before the last round, in which a worker of this release searches its heap once, for 1.1 s. The other columns include it. The rows are in the order of the runs.
+
+| 256 workers | Round, s | Mean idle time, s | Its p99 | Committed steps per second | Utilization | MB out of the leader's site |
+|---|--:|--:|--:|--:|--:|--:|
+| 881f67f | 16.2 | 3.75 | 5.3 | 6,797 | 73% | 32 |
+| 0.8.0 | 14.5 | 1.91 | 3.8 | 7,705 | 83% | 30 |
+| 881f67f | 15.7 | 3.45 | 5.0 | 7,032 | 75% | 30 |
+| 0.8.0 | 14.5 | 1.93 | 3.2 | 7,695 | 83% | 27 |
+| 881f67f | 15.4 | 2.98 | 4.1 | 7,220 | 78% | 30 |
+| 0.8.0 | 14.6 | 1.97 | 3.4 | 7,676 | 82% | 30 |
+
+The idle time is 1.9 times its limit of 1.0 s, and the steps per second are 1.13, 1.09 and 1.06 times those of 881f67f. An earlier pair is left out: 881f67f had 3.27 s and 7,023, and the new code had about 3.4 s, which exposed [OTHER-1202](bugs/other-1202-parameters-traced-as-averages.md).
+
+The second run of 0.8.0:
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 0.21 | 0.34 |  |  |  |  |  |
+| Update encoded | 0.08 | 0.30 | 0.42 | 0.04 | 0.01 | 0.00 | 0.03 | 0.01 |
+| Upload acknowledged | 0.29 | 0.46 | 0.75 | 0.06 | 0.02 | 0.00 | 0.09 | 0.01 |
+| Seal announced | 0.92 | 0.96 | 0.98 | 0.22 | 0.04 | 0.03 | 0.07 | 0.29 |
+| Commit announced | 1.54 | 1.58 | 1.60 | 0.14 | 0.09 | 0.00 | 0.30 | 0.10 |
+| Model verified | 1.72 | 1.81 | 2.10 | 0.22 | 0.02 | 0.00 | 0.01 | 0.01 |
+| Next step | 1.86 | 1.94 | 3.74 | 0.18 | 0.01 | 0.00 | 0.00 | 0.00 |
+| All phases |  |  |  | 0.86 | 0.18 | 0.04 | 0.50 | 0.42 |
+
+| Stage | Calls | ms each | First start, s | 50% | First end | 50% | 90% | last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Leader: weigh | 1 | 46 | 0.00 | 0.00 | 0.05 | 0.05 | 0.05 | 0.05 |
+| Aggregator: have a slice | 36 | 161 | 0.04 | 0.09 | 0.18 | 0.25 | 0.36 | 0.44 |
+| Aggregator: sum a segment | 800 | 2 | 0.04 | 0.10 | 0.05 | 0.11 | 0.15 | 0.22 |
+| Owner: receive a site sum | 36 | 49 | 0.05 | 0.12 | 0.09 | 0.18 | 0.23 | 0.30 |
+| Leader: prepare on a majority | 1 | 461 | 0.06 | 0.06 | 0.53 | 0.53 | 0.53 | 0.53 |
+| Leader: encode the rule's state | 1 | 128 | 0.06 | 0.06 | 0.18 | 0.18 | 0.18 | 0.18 |
+| Replica: fetch the aggregate | 3 | 279 | 0.07 | 0.08 | 0.31 | 0.39 | 0.42 | 0.42 |
+| Replica: store the rule's state | 3 | 17 | 0.22 | 0.27 | 0.24 | 0.28 | 0.39 | 0.42 |
+| Owner: combine the buffers | 14 | 3 | 0.25 | 0.28 | 0.25 | 0.28 | 0.30 | 0.30 |
+| Replica: hash the next model | 3 | 85 | 0.32 | 0.39 | 0.42 | 0.48 | 0.51 | 0.51 |
+| Replica: write the aggregate | 3 | 20 | 0.32 | 0.39 | 0.33 | 0.42 | 0.44 | 0.45 |
+| Leader: swap the log's head | 1 | 54 | 0.53 | 0.53 | 0.58 | 0.58 | 0.58 | 0.58 |
+| Leader: store on a majority | 1 | 92 | 0.58 | 0.58 | 0.67 | 0.67 | 0.67 | 0.67 |
+| Leader: open the next round | 1 | 2 | 0.70 | 0.70 | 0.70 | 0.70 | 0.70 | 0.70 |
+
+One run of six measured rounds with **1,000 workers** had an idle time of 3.4 s (3.1 to 3.7 by round), 2.3 times its limit of 1.5 s. A round took 16.0 s, and the utilization was 74%. 881f67f was not run at that size with `input_shape`.
+46 MB left the leader's site per round, and 44 the site whose replica relays the rule's state. Both are means over all eleven rounds, the first of which have no relay; [the computed 33 to 35](site-traffic.md) was not confirmed.
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 0.53 | 1.22 |  |  |  |  |  |
+| Update encoded | 0.07 | 0.61 | 1.29 | 0.03 | 0.01 | 0.00 | 0.02 | 0.01 |
+| Upload acknowledged | 0.31 | 1.20 | 1.57 | 0.07 | 0.03 | 0.00 | 0.20 | 0.07 |
+| Seal announced | 1.88 | 1.94 | 1.99 | 0.38 | 0.09 | 0.05 | 0.22 | 0.87 |
+| Commit announced | 2.95 | 3.05 | 3.08 | 0.12 | 0.09 | 0.00 | 0.43 | 0.45 |
+| Model verified | 3.09 | 3.19 | 3.53 | 0.09 | 0.01 | 0.00 | 0.01 | 0.02 |
+| Next step | 3.43 | 3.57 | 6.16 | 0.27 | 0.01 | 0.00 | 0.00 | 0.01 |
+| All phases |  |  |  | 0.96 | 0.23 | 0.05 | 0.88 | 1.43 |
+
+| Stage | Calls | ms each | First start, s | 50% | First end | 50% | 90% | last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Leader: weigh | 1 | 153 | 0.01 | 0.01 | 0.16 | 0.16 | 0.16 | 0.16 |
+| Aggregator: have a slice | 36 | 341 | 0.17 | 0.23 | 0.36 | 0.53 | 0.85 | 0.97 |
+| Aggregator: sum a segment | 800 | 6 | 0.17 | 0.27 | 0.18 | 0.28 | 0.36 | 0.64 |
+| Owner: receive a site sum | 36 | 106 | 0.19 | 0.28 | 0.26 | 0.39 | 0.70 | 0.85 |
+| Leader: prepare on a majority | 1 | 971 | 0.19 | 0.19 | 1.16 | 1.16 | 1.16 | 1.16 |
+| Leader: encode the rule's state | 1 | 643 | 0.19 | 0.19 | 0.81 | 0.81 | 0.81 | 0.81 |
+| Replica: fetch the aggregate | 3 | 650 | 0.23 | 0.25 | 0.84 | 0.85 | 0.91 | 0.93 |
+| Owner: combine the buffers | 14 | 2 | 0.75 | 0.82 | 0.75 | 0.82 | 0.85 | 0.85 |
+| Replica: hash the next model | 3 | 84 | 0.85 | 0.87 | 0.95 | 0.97 | 0.98 | 0.98 |
+| Replica: write the aggregate | 3 | 19 | 0.86 | 0.87 | 0.88 | 0.89 | 0.93 | 0.94 |
+| Replica: store the rule's state | 3 | 49 | 0.94 | 1.06 | 0.97 | 1.10 | 1.53 | 1.63 |
+| Leader: swap the log's head | 1 | 41 | 1.17 | 1.17 | 1.21 | 1.21 | 1.21 | 1.21 |
+| Leader: store on a majority | 1 | 85 | 1.21 | 1.21 | 1.30 | 1.30 | 1.30 | 1.30 |
+| Leader: open the next round | 1 | 4 | 1.31 | 1.31 | 1.32 | 1.32 | 1.32 | 1.32 |
+
+| Request, s: median; p99 | 256 workers | 1,000 |
+|---|--:|--:|
+| Upload of a slice | 0.04; 0.21 | 0.04; 0.54 |
+| Download of a slice, or of a share of it, with its wait | 0.07; 0.55 | 0.22; 1.04 |
+| A state for an auditor | 3.7; 6.8 | 3.5; 6.5 |
+
+**Why the last were last.** The last tenth to deliver had the last turns, and their uploads took only 0.07 s longer. The last 2% then took another 0.2 s. Where I looked, one aggregator's machine ran at a third of its rate for a second.
+The last workers to begin a round computed for 2 s longer, probably after an audit's reset, which measures the preconditioner again; that was not traced.
+
+With **two aggregators a site**, one run had an idle time of 3.0 s and 7,157 steps per second. 881f67f was not run so on these machines. It had 2.8 s without `input_shape` on others, and 3.0 to 3.8 s here with eight.
+
+**Freezing the leader's servers** at the peak of the uploads added 3.9 and 4.0 s to two rounds: 2.3 s to the next leader, and 3.2 s from there to the commit, less the usual 1.5. All 256 updates were kept. A third freeze fell in the middle of a round, and added 0.2 s.
+
 ## What stands in the way
 
-The round is 2.5 to 3.3 times its limit, against an aim of 2. The workers' cores are idle for two thirds of that time, so the coordination is what remains.
+| Mean seconds | 256 workers | Limit | 1,000 | What it needs |
+|---|--:|--:|--:|---|
+| From the last step to the seal | 0.82 | 0.4 | 1.66 | Aggregators receive at 150 to 200 MB/s through the tunnels, and the seal waits for the slowest of 32. Only fewer bytes after the last step would shorten the queue: an upload in two parts, which audits would have to cover. |
+| From the seal to the commit | 0.71 | 0.42 | 1.33 | At 256, the slowest slice arrives 0.2 s after the median one, and hashing and the commit take 0.23. At 1,000, encoding the rule's state takes 0.64 s on a busy host, and it arrives last. |
+| To the verified model | 0.30 | 0.05 | 0.32 | The end of the download, and the preconditioner's measurement, which outlasts the wait by 0.5 s in every fourth round. From round 128 on it is every sixteenth, which would give 0.1 s less (computed). |
+| To the next step | 0.11 | 0.03 | 0.11 | Three passes over the model on a CPU. |
 
-| Item at 256 workers | Measured, s | Limit, s | What it needs |
-|---|--:|--:|---|
-| From the median worker's last step to the seal | 1.0 to 1.4 | 0.4 | The stops are spread over about 1.2 s, where the uploads need 0.43. The window follows the measured upload time, which four workers on one link enlarge. |
-| Weighing | 0.09 | 0.03 | The rule, on one core. |
-| Sum, exchange and a majority's fsync | 0.8 to 1.1 | 0.3 | A download alone has a p99 of 0.8 to 1.1 s, and the replicas fetch over the same links. The stages inside this one were not traced on separate machines. |
-| The commit | 0.12 | 0.12 | Two round trips, which P1 and P2 need. |
-| Applying it | 0.2 | 0.06 | Passes over memory on the CPU. A GPU could take them, but none was available. |
-
-A shorter idle time has so far bought shorter rounds more than utilization: staggered stops also take 5% of the steps out of a round, so committed steps per second rose by only 7%.
+Even without any idle time, the reference would commit only about 1.25 times the steps of 881f67f: stragglers and staggered stops leave 440 of 500 steps, and 13 s of the round are compute.
