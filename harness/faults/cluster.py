@@ -294,11 +294,13 @@ class FaultCluster(ClusterProcesses):
         with Client(self.config.path) as client:
 
             def is_caught_up():
+                directories = [self.config.get_data_directory(spec.name) for spec in self.config.get_servers("replica")]
+                abandoned_paths = {path for parent in directories for path in parent.glob("rounds/*.abandoned")}
                 statuses = client.get_replica_statuses()
                 for name, status in statuses.items():
                     if status and status.is_ready and (name, status.missing_rounds) not in recorded_claims:
                         recorded_claims.add((name, status.missing_rounds))
-                        self._record_claimed_rounds(name, status)
+                        self._record_claimed_rounds(name, status, abandoned_paths)
                 return all(
                     status and status.is_ready and status.head and status.head.round >= expected_round
                     for status in statuses.values()
@@ -306,19 +308,28 @@ class FaultCluster(ClusterProcesses):
 
             self.wait_until(is_caught_up, f"every replica has round {expected_round}")
 
-    def _record_claimed_rounds(self, name, status):
+    def _record_claimed_rounds(self, name, status, abandoned_paths):
         """Leaves out a replica that may not have noticed its damage yet, or that has left or moved meanwhile."""
         directory = self.config.get_data_directory(name)
         if not (self.has_other_faults or any(directory in path.parents for path in self.damaged_files)):
             missing = {number for first, last in status.missing_rounds for number in range(first, last + 1)}
             claimed = set(range(status.head_round + 1)) - missing
-            self.record_copies(f"{name} reported a copy", claimed, [name], 1)
 
-    def record_copies(self, claim, rounds, names, required_count):
+            def is_abandoned(number):
+                """The replica may have renamed the reported head's record since it gave `status`."""
+                path = directory / "rounds" / f"{number:08}.{status.head.commit.attempt}.abandoned"
+                is_new = number == status.head_round and path not in abandoned_paths
+                return is_new and path.exists() and path.with_suffix(".aggregate").exists()
+
+            self.record_copies(f"{name} reported a copy", claimed, [name], 1, is_abandoned)
+
+    def record_copies(self, claim, rounds, names, required_count, is_abandoned=lambda number: False):
         """Records on how many disks of the replicas `names` the `rounds` are, if that is under `required_count`."""
         stored = [list_stored_rounds(self.config.get_data_directory(name)) for name in names]
         counts = {number: sum(number in other for other in stored) for number in sorted(rounds)}
-        copy_counts = {number: count for number, count in counts.items() if count < required_count}
+        copy_counts = {
+            number: count for number, count in counts.items() if count < required_count and not is_abandoned(number)
+        }
         self.recorder.record(CopiesReported(claim=claim, required_count=required_count, copy_counts=copy_counts))
 
     def has_etcd_quorum(self):

@@ -527,4 +527,4 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [TEST-1003: what the fault suite does not do](test-1003-fault-suite-gaps.md)
 - [TEST-1161: the test of the metrics assumed that no round is shortened](test-1161-metrics-assume-full-rounds.md)
 - [TEST-1162: the test of HANG-190 filled a disk before the replica change was planned](test-1162-replica-change-not-planned.md)
-- [TEST-1203: a replica with an orphaned record was seen to report a copy (open)](test-1203-orphan-reported-as-a-copy.md)
+- [TEST-1203: a replica with an orphaned record was seen to report a copy](test-1203-orphan-reported-as-a-copy.md)
