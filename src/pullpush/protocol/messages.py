@@ -19,7 +19,7 @@ from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.training_metrics import MetricValues
 
-PROTOCOL_VERSION = 11
+PROTOCOL_VERSION = 12
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
 RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]
