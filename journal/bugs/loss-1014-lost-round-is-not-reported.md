@@ -32,14 +32,23 @@ The first fix kept two exceptions for their cost: a changed byte, and an archive
 
 A pass checked its destination at its start and its end, so it could write into another run's archive for hours in between. Now every upload first reads the record of round 0, or the index while that record is missing. That is one more request per file, and a third operation on the ordered path of a round.
 
-**Open.** An upload that has passed its check can still land after the other run has taken the URL. That needs the URL to be emptied and refilled, or two first copies to begin, within one request.
+An upload that had passed its check could still land after the other run had taken the URL: after two first copies began together, or if the URL was emptied and refilled while a process was paused. It replaced a record, the index or the cluster file there.
 
-| Option | Why it is no fix |
+| Option | Verdict |
 |---|---|
 | `If-None-Match` or `If-Match` on each upload | A precondition names only the object itself. It cannot stop a record that the other archive does not have yet, and fsspec offers no `If-Match`. |
 | A lease object | A paused process resumes its upload after the lease has expired, and the store checks no fencing token. |
-| A prefix per run under the URL | It would be exact, but it changes the released layout, in which a URL is a copy of a directory. |
+| A prefix per run under the URL | It is exact, but changes the released layout, in which a URL is a copy of a directory. |
+| Begin a multipart upload before the check, and let a new owner abort all others | Exact, but only on S3. |
+| **Stage the file, check the owner, and copy it on the server** | Chosen. A copy does have a precondition on another object: its source must exist. |
 
-Readers detect such a record, since it does not descend from the index's round.
+An earlier attempt had stopped after the first three, and called the bug unfixable.
 
-**Test.** `test_pass_stops_writing_once_another_run_has_taken_its_url` in `tests/cli/test_remote_faults.py`. Its last case is expected to fail.
+**Fix.** Records and the small files, whose names all runs share, go to `staging/<random name>` first. Before its first write, a process deletes every other staged file, and only then checks the owner.
+Of two processes that both stage before they list, at least one deletes the other's file, unless that was already copied, which its check then sees. A process whose copy finds no source starts again, and its next check names the other run.
+Aggregates and snapshots have the attempt's random id in their names, so they are written directly. One that is in flight can remain in the other archive, where nothing reads it.
+
+**Cost.** A record or a small file takes five requests instead of two (computed; s3fs reads the source's size before a copy). A bucket that denies deletions keeps the staged files, and two first copies can then still overlap.
+The server's copy is assumed to be atomic with respect to the deletion of its source. Only SeaweedFS and a mock were tested.
+
+**Tests.** `test_delayed_request_does_not_change_the_archive_of_another_run` and `test_only_one_of_two_first_copies_writes_to_a_url` in `tests/cli/test_remote_faults.py`; five of their six cases fail without the fix.

@@ -15,7 +15,7 @@ import s3fs
 from pullpush import Client, ConfigError, IntegrityError, UnavailableError
 from pullpush.client import archiver
 from pullpush.storage import remote_files
-from pullpush.storage.remote_files import RemoteLocation, download_model, parse_location
+from pullpush.storage.remote_files import download_model, parse_location
 from pullpush.storage.remote_store import RemoteStore
 from tests.inspection.commands import read_json, run_command
 from tests.inspection.test_archive_destination import run_after_passes
@@ -47,6 +47,14 @@ class FlatStorageHandler(http.server.BaseHTTPRequestHandler):
             self.send_content(200, b"")
         elif path.split("/")[1] not in self.server.buckets:
             self.send_content(404, b"<Error><Code>NoSuchBucket</Code><Message>No bucket</Message></Error>")
+        elif self.command == "DELETE":
+            objects.pop(path, None)
+            self.send_content(204, b"")
+        elif source := self.headers.get("x-amz-copy-source"):
+            if (content := objects.get(f"/{urllib.parse.unquote(source)}")) is None:
+                return self.send_content(404, b"<Error><Code>NoSuchKey</Code></Error>")
+            objects[path] = content
+            self.send_content(200, b"<CopyObjectResult><ETag>0</ETag></CopyObjectResult>")
         elif self.command == "PUT":
             objects[path] = body
             self.send_content(200, b"")
@@ -57,7 +65,7 @@ class FlatStorageHandler(http.server.BaseHTTPRequestHandler):
         else:
             self.send_content(404, b"<Error><Code>NoSuchKey</Code></Error>")
 
-    do_GET = do_HEAD = do_PUT = serve_request
+    do_DELETE = do_GET = do_HEAD = do_PUT = serve_request
 
     def list_objects(self, bucket_path, prefix):
         entries = set()
@@ -196,27 +204,24 @@ def test_follower_does_not_write_to_another_archive_at_its_url(storage, tmp_path
     assert storage.objects == expected_objects
 
 
-@pytest.mark.parametrize(
-    "replaced_after",
-    [
-        "archive.json",
-        "00000000.record",
-        "00000006.record",
-        pytest.param(
-            "the last check",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="LOSS-1014: no precondition of a PUT names another object"
-            ),
-        ),
-    ],
-)
-def test_pass_stops_writing_once_another_run_has_taken_its_url(storage, tmp_path, monkeypatch, replaced_after):
-    """LOSS-1014"""
+def create_other_archive(storage, tmp_path):
+    """Returns the objects of another run's archive at URL, and leaves the bucket empty."""
     with start_run(tmp_path / "run") as (cluster, client):
         train_rounds(cluster, 2)
         client.archive(URL)
-    expected_objects, storage.objects = storage.objects, {}
-    upload_file, write_file, lock = RemoteStore._upload_file, RemoteLocation.write_file, threading.Lock()
+    objects, storage.objects = storage.objects, {}
+    return objects
+
+
+@pytest.mark.parametrize("replaced_after", ["archive.json", "00000000.record", "00000006.record"])
+def test_pass_stops_writing_once_another_run_has_taken_its_url(storage, tmp_path, monkeypatch, replaced_after):
+    """LOSS-1014"""
+    expected_objects = create_other_archive(storage, tmp_path)
+    write_file, upload_file, lock = RemoteStore._write_file, RemoteStore._upload_file, threading.RLock()
+
+    def write_under_lock(store, path, pieces):
+        with lock:
+            write_file(store, path, pieces)
 
     def upload_and_replace(store, content, name):
         with lock:
@@ -224,17 +229,59 @@ def test_pass_stops_writing_once_another_run_has_taken_its_url(storage, tmp_path
             if name.endswith(replaced_after):
                 storage.objects = expected_objects.copy()
 
-    def replace_and_write(location, content, name):
-        if name.endswith("00000006.record"):
-            storage.objects = expected_objects.copy()
-        write_file(location, content, name)
-
+    monkeypatch.setattr(RemoteStore, "_write_file", write_under_lock)
     monkeypatch.setattr(RemoteStore, "_upload_file", upload_and_replace)
-    if replaced_after == "the last check":
-        monkeypatch.setattr(RemoteLocation, "write_file", replace_and_write)
     with pytest.raises((ConfigError, IntegrityError), match="another"):
         run_command("archive", STORED_RUN, URL)
     assert storage.objects == expected_objects
+
+
+@pytest.mark.parametrize(
+    "delayed_name", ["archive.json", "timings.jsonl", "00000001.record", "00000006.record", ".aggregate"]
+)
+def test_delayed_request_does_not_change_the_archive_of_another_run(storage, tmp_path, delayed_name):
+    """LOSS-1014. The other run takes the URL while the server holds the first write of `delayed_name`."""
+    expected_objects, is_replaced = create_other_archive(storage, tmp_path), threading.Event()
+    handle_request, lock = FlatStorageHandler.serve_request, threading.Lock()
+
+    def replace_and_handle(handler):
+        with lock:
+            if handler.path.endswith(delayed_name) and not is_replaced.is_set():
+                is_replaced.set()
+                storage.objects = expected_objects.copy()
+            handle_request(handler)
+
+    storage.RequestHandlerClass = type("Handler", (FlatStorageHandler,), {"do_PUT": replace_and_handle})
+    s3fs.S3FileSystem.clear_instance_cache()  # Open connections keep their handler.
+    with pytest.raises((ConfigError, IntegrityError), match="another"):
+        run_command("archive", STORED_RUN, URL)
+    added_names = storage.objects.keys() - expected_objects.keys()
+    assert all(".aggregate" in name or ".snapshot" in name for name in added_names)  # They name another attempt.
+    assert storage.objects.items() >= expected_objects.items() and read_json("verify", URL)["round"] == 2
+
+
+def test_only_one_of_two_first_copies_writes_to_a_url(storage, tmp_path):
+    """LOSS-1014. Both have found the URL empty, and the other run finishes while the server holds the first write."""
+    with start_run(tmp_path / "run") as (cluster, client):
+        train_rounds(cluster, 2)
+        expected_objects, pending_clients = {}, [client]
+
+        def archive_other_run(handler):
+            if handler.command == "PUT" and handler.path.endswith("archive.json") and pending_clients:
+                pending_clients.pop().archive(URL)
+                expected_objects.update(storage.objects)
+
+        storage.find_fault = archive_other_run
+        with pytest.raises(ConfigError, match="holds another run"):
+            run_command("archive", STORED_RUN, URL)
+    assert storage.objects == expected_objects and read_json("verify", URL)["round"] == 2
+
+
+def test_bucket_that_denies_deletions_takes_an_archive(storage):
+    storage.find_fault = lambda handler: 403 if handler.command == "DELETE" else None
+    for _ in range(2):
+        run_command("archive", STORED_RUN, URL)
+    assert read_json("verify", URL)["model_hash"] == read_json("verify", STORED_RUN)["model_hash"]
 
 
 def test_archive_on_a_web_server_is_read_and_not_written(tmp_path):

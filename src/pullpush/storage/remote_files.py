@@ -174,6 +174,18 @@ class RemoteLocation:
             self._call(len(content), self._file_system.pipe_file, path, content)
         self._has_bucket = True
 
+    def copy_file(self, source_name: str, name: str, size: int) -> bool:
+        """Replaces `name` with `source_name`, of `size` bytes, on the server. Returns False if the source is gone."""
+        with self._access(name) as path, contextlib.suppress(FileNotFoundError):
+            self._call(size, self._file_system.cp_file, posixpath.join(self._root, source_name), path)
+            return True
+        return False
+
+    def delete_file(self, name: str) -> None:
+        """Deletes `name` if it exists."""
+        with self._access(name) as path, contextlib.suppress(FileNotFoundError):
+            self._call(0, self._file_system.rm_file, path)
+
 
 Location = Path | RemoteLocation
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import fnmatch
+import secrets
 import tempfile
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +29,8 @@ _MIRRORED_PATTERNS = (
     *(INDEX_FILE_NAME, CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME, TIMINGS_FILE_NAME, "decisions"),
     *EARLIER_VERSION_PATTERNS,
 )
+_STAGING_DIRECTORY = "staging"
+_MAX_STAGING_COUNT = 4
 
 
 class RemoteStore(Store):
@@ -41,6 +44,8 @@ class RemoteStore(Store):
         self.rounds_directory.mkdir()
         self._published: dict[str, bytes] = {}
         self._owner: Record | None = None
+        self._is_fenced = False
+        """Whether no other process can have a staged file that it checked before this process's first write."""
         self._round_sizes: dict[str, int | None] = {}
         """The sizes of the rounds' files in the last listing, and of those that were written since."""
         try:
@@ -71,14 +76,40 @@ class RemoteStore(Store):
             raise UnavailableError(f"{self.location}/{INDEX_FILE_NAME} was replaced or deleted during the copy")
 
     def _upload_file(self, content: bytes, name: str) -> None:
-        self._check_owner()  # A URL has no lock, and a pass can take hours.
-        self._remote.write_file(content, name)
+        """Writes `name`, unless another run has taken the URL, which has no lock. Calls must not overlap.
+
+        The content is staged under a random name before the check, and copied after it. A process that takes the URL
+        deletes all staged files, so a copy that is delayed until then fails.
+        """
+        is_fenced, self._is_fenced = self._is_fenced, False
+        for _ in range(_MAX_STAGING_COUNT):
+            staged_name = f"{_STAGING_DIRECTORY}/{secrets.token_hex(16)}"
+            self._remote.write_file(content, staged_name)
+            if not is_fenced:
+                names = {f"{_STAGING_DIRECTORY}/{other}" for other in self._remote.list_sizes(_STAGING_DIRECTORY)}
+                self._delete_staged_files(names - {staged_name})
+            try:
+                self._check_owner()
+            except ConfigError:
+                self._delete_staged_files([staged_name])
+                raise
+            if self._remote.copy_file(staged_name, name, len(content)):
+                self._delete_staged_files([staged_name])
+                self._is_fenced = True
+                return
+        raise UnavailableError(f"{self.location}/{_STAGING_DIRECTORY} is emptied repeatedly; give each run its own URL")
+
+    def _delete_staged_files(self, names: Iterable[str]) -> None:
+        with contextlib.suppress(ConfigError):  # A bucket for backups may deny deletions.
+            for name in names:
+                self._remote.delete_file(name)
 
     def refresh_files(self) -> None:
         self._download_files(self._remote.list_sizes())
 
     def _download_files(self, sizes: Mapping[str, int | None]) -> None:
         self._published.clear()
+        self._is_fenced &= INDEX_FILE_NAME in sizes
         for path in filter(Path.is_file, list(self.directory.iterdir())):
             path.unlink()
         for name, size in sizes.items():
@@ -118,7 +149,12 @@ class RemoteStore(Store):
 
     def _write_file(self, path: Path, pieces: Sequence[Bytes | bytes]) -> None:
         content = b"".join(np.frombuffer(piece, np.uint8).data for piece in pieces)
-        self._upload_file(content, path.relative_to(self.directory).as_posix())
+        name = path.relative_to(self.directory).as_posix()
+        if path.suffix == ".record":
+            self._upload_file(content, name)
+        else:  # The name has the attempt's random id, so no other run reads it.
+            self._check_owner()
+            self._remote.write_file(content, name)
         self._round_sizes[path.name] = len(content)
 
     def read_records(self, rounds: Iterable[int]) -> list[Record]:
