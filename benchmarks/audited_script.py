@@ -1,4 +1,4 @@
-"""The honest training script of benchmarks/honest_audits.py. Usage: python audited_script.py RECIPE"""
+"""The script of honest_audits.py. Usage: python -m benchmarks.audited_script RECIPE STEP_SECONDS"""
 
 import os
 import random
@@ -10,6 +10,7 @@ from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
 import pullpush
+from harness.faults.auditor_links import install_link_cuts
 
 SAMPLE_COUNT = 20_000
 
@@ -25,7 +26,7 @@ def create_loader(index: int) -> DataLoader:
     return DataLoader(TensorDataset(inputs, labels), batch_size=16, shuffle=True)
 
 
-def main(recipe: str) -> None:
+def main(recipe: str, step_seconds: float) -> None:
     torch.manual_seed(0)
     normalization = nn.Identity() if recipe == "scaler" else nn.BatchNorm1d(16)
     model = nn.Sequential(nn.Linear(8, 16), normalization, nn.ReLU(), nn.Dropout(0.1), nn.Linear(16, 4))
@@ -36,6 +37,7 @@ def main(recipe: str) -> None:
     scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, pullpush.load_worker_config().run.rounds)
     scaler = torch.amp.GradScaler("cpu", growth_interval=7, enabled=recipe == "scaler")
     delays = random.SystemRandom()
+    install_link_cuts(pullpush.load_worker_config(), os.environ.get("RANK"))
     with pullpush.Worker(model, optimizer, scheduler=scheduler) as worker:
         for inputs, labels in worker.iterate(create_loader(int(os.environ["RANK"]))):
             optimizer.zero_grad()
@@ -44,11 +46,13 @@ def main(recipe: str) -> None:
             scaler.step(optimizer)
             scaler.update()
             worker.log_metrics({"loss": loss})
+            if not worker.is_replay:
+                time.sleep(step_seconds)
             if not worker.is_replay and inputs.isnan().any():
                 print("NaN batch")
             if not worker.is_replay and delays.random() < 0.01:  # The deadline then cuts the round, or it is missed.
-                time.sleep(delays.uniform(0, 1))
+                time.sleep(delays.uniform(0, 1 + 20 * step_seconds))
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(sys.argv[1], float(sys.argv[2]))

@@ -8,6 +8,7 @@ Any other option, such as --finish-by, goes to `run`.
 
 import argparse
 import contextlib
+import itertools
 import json
 import random
 import shutil
@@ -20,11 +21,14 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
+from harness.faults.auditor_links import get_cut_path
 from pullpush import Client, UnavailableError
 from pullpush.config import Config
 from pullpush.inspection.audits import describe_audit_event
 
 FAULTS = ("kill-worker", "pause-worker", "kill-auditor", "pause-auditor", "kill-leader", "kill-aggregator")
+FAULTS += ("pause-leader", "kill-replay", "cut-worker", "cut-site")
+"""A cut lasts until the next one. It separates a worker from all auditors, or a site from one."""
 OTHER_FAULTS = ("wipe-worker", "edit-shards")
 """The first deletes a killed worker's stored states, which leads to suspensions."""
 _LOCAL_STEPS = 10
@@ -39,6 +43,17 @@ def find_child(launcher: psutil.Process, log_name: str) -> psutil.Process | None
     return None
 
 
+def kill_replays(auditor: psutil.Process, generator: random.Random) -> None:
+    """Kills scripts at random for up to 10 s, as the kernel does while the auditor's machine lacks memory."""
+    for _ in range(generator.randrange(50)):
+        supervisors = [supervisor for server in auditor.children() for supervisor in server.children()]
+        for supervisor in supervisors:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                for script in supervisor.children() if generator.random() < 0.5 else ():
+                    script.kill()
+        time.sleep(0.2)
+
+
 def inject_fault(fault: str, launcher: psutil.Process, client: Client, generator: random.Random) -> bool:
     """Returns whether the target was running."""
     action, role = fault.split("-")
@@ -50,15 +65,27 @@ def inject_fault(fault: str, launcher: psutil.Process, client: Client, generator
         )
         replace(Config.load(config.path).document, workers=workers).save(config.path)
         return True
+    if action == "cut":
+        for path in config.path.parent.glob("cut-*"):
+            path.unlink()
+        worker, sites = generator.randrange(config.worker_count), config.worker_sites
+        workers = [worker] if role == "worker" else [index for index, site in enumerate(sites) if site == sites[worker]]
+        auditors = list(config.auditors) if role == "worker" else [generator.choice(list(config.auditors))]
+        for index, auditor in itertools.product(workers, auditors):
+            get_cut_path(config, index, auditor).touch()
+        return True
     names = {
         "worker": config.worker_hosts,
         "auditor": list(config.auditors),
+        "replay": list(config.auditors),
         "aggregator": [server.name for server in config.get_servers("aggregator")],
     }
     with contextlib.suppress(UnavailableError, psutil.NoSuchProcess):
         name = client.get_status().leader if role == "leader" else generator.choice(names[role])
         if process := find_child(launcher, name):
-            if action == "wipe":
+            if role == "replay":
+                kill_replays(process, generator)
+            elif action == "wipe":
                 process.kill()
                 shutil.rmtree(config.resolve_path("data", "states", name), ignore_errors=True)
             elif action == "kill":
@@ -82,6 +109,7 @@ def count_verdicts(client: Client) -> dict:
         "contributions": len(sealed),
         "short_contributions": sum(member.steps < _LOCAL_STEPS for member in sealed),
         "weightless_contributions": sum(member.trust == 0 for member in sealed),
+        "contributions_under_half_weight": Counter(member.worker for member in sealed if member.trust < 0.5),
         "failed_audits": [describe_audit_event(event) for event in events if event.verdict != "passed"][:50],
     }
 
@@ -95,12 +123,14 @@ def main() -> None:
     parser.add_argument("--auditors", type=int, default=2)
     parser.add_argument("--faults", nargs="*", choices=FAULTS + OTHER_FAULTS, default=FAULTS)
     parser.add_argument("--mean-gap-seconds", type=float, default=10)
+    parser.add_argument("--step-seconds", type=float, default=0, help="a sleep that leaves the cores to the auditors")
     parser.add_argument("--seed", type=int, default=70)
     arguments, run_options = parser.parse_known_args()
     options = ["--workers", arguments.workers, "--auditors", arguments.auditors, "--quorum", arguments.workers // 2]
     options += ["--sites", 2, "--rounds", 10**5, "--local-steps", _LOCAL_STEPS, "--seed", arguments.seed, "--etcd"]
-    options += ["--set", "run.deadline_seconds=0.4", "--output-directory", arguments.directory]
-    script = [sys.executable, Path(__file__).with_name("audited_script.py"), arguments.recipe]
+    deadline_seconds = 0.4 + 1.3 * _LOCAL_STEPS * arguments.step_seconds
+    options += ["--set", f"run.deadline_seconds={deadline_seconds}", "--output-directory", arguments.directory]
+    script = [sys.executable, "-m", "benchmarks.audited_script", arguments.recipe, arguments.step_seconds]
     command = list(map(str, [sys.executable, "-m", "pullpush.cli", "run", *options, *run_options, "--", *script]))
     arguments.directory.mkdir(parents=True)
     generator, fault_counts = random.Random(arguments.seed), Counter()
@@ -111,12 +141,15 @@ def main() -> None:
                     raise subprocess.CalledProcessError(launcher.returncode, command)
                 time.sleep(0.5)
             with Client(arguments.directory / "cluster.toml", timeout_seconds=120) as client:
+                if "edit-shards" in arguments.faults:
+                    inject_fault("edit-shards", launcher, client, generator)
                 deadline = time.monotonic() + arguments.seconds
                 while time.monotonic() < deadline and launcher.poll() is None:
                     time.sleep(generator.uniform(0, 2 * arguments.mean_gap_seconds))
                     if arguments.faults:
                         fault = generator.choice(arguments.faults)
                         fault_counts[fault] += inject_fault(fault, launcher, client, generator)
+                        print(f"{time.time():.0f} {fault}", file=sys.stderr)
                 result = count_verdicts(client)
         finally:
             launcher.terminate()

@@ -20,6 +20,25 @@ The same mistake was in two more places, both found by reading:
 
 **Cost.** That one restart, usually during the script's imports.
 
-**Open.** Other values of the cluster file that can be edited during a run, such as `shard_sizes`, are still each host's own. The claim has no room for them, and the auditor has no history of the membership.
-
 **Tests.** `test_script_reads_the_worker_count_that_it_claims` and `test_launcher_replaces_the_worker_count_of_an_outdated_bundle` in tests/auditor/test_replay_parity.py, and `test_each_round_is_replayed_with_the_worker_count_that_it_claims` in tests/auditor/test_hostile_input.py.
+
+## The other editable settings
+
+A script that scaled its loss by `shard_sizes` was still convicted after an edit, since each host read its own revision of the cluster file.
+
+| Option | Result |
+|---|---|
+| Refuse a script that reads such a value | It breaks scripts in runs that are never edited. |
+| Show every script the values of round 0 | A bundle does not have them, and an added worker has no size there. |
+| Compare the values at joining, as part of the environment | Each edit would need a restart of all machines, also for scripts that read none. |
+| The worker sends its file, and the auditor checks it against `file_ids` | A round from a reset has no upload, and those checksums have 48 bits. |
+| **The claim has a digest of each value, and the auditor finds the value in the records** | Chosen. |
+
+Every record has its membership, so the auditor had a history after all. It reads it only for an unknown digest, by bisection. A process keeps the values that it read first, and an audit of two rounds starts a new process where they change.
+The values are the sites, `shard_sizes`, `quorum`, `finish_by`, `deadline_seconds`, `min_local_steps`, `pause_seconds` and `takeover_seconds`. The hosts, the servers and the keys that each host sets for itself, such as `relay`, are like the host's name: a round must not depend on them.
+
+An attacker can choose among the values that the run has had, as among its worker counts. A value that no round has had is replayed with the auditor's own. A match counts, and a mismatch suspends the worker with that cause, and convicts nobody.
+
+**Cost.** 26 bytes or more for each setting that is set, in each header.
+
+**Tests.** `test_each_worker_is_replayed_with_the_settings_that_it_has_read` in tests/auditor/test_replay_parity.py, on real processes, and `test_settings_that_the_run_has_never_had_are_not_replayed_and_convict_nobody` in tests/auditor/test_hostile_input.py.

@@ -7,7 +7,7 @@ import os
 import shutil
 from functools import partial
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import ml_dtypes
 import numpy as np
@@ -26,12 +26,14 @@ from pullpush.auditor.fork_server import ForkServer
 from pullpush.auditor.replay_process import start_replay
 from pullpush.auditor.replayer import Audit, Replayer
 from pullpush.auditor.self_test import ScriptProfile
+from pullpush.auditor.setting_history import SettingHistory
 from pullpush.auditor.state_inbox import StateInbox
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol.audit import compute_environment_hash
 from pullpush.protocol.audit_task import AuditTask
 from pullpush.protocol.layout import Layout
 from pullpush.worker.audit.replay_files import Recording, ReplaySetup
+from pullpush.worker.script_settings import ScriptSettings
 from pullpush.worker.state import CarriedState
 from pullpush.worker.torch import replay_driver
 from pullpush.worker.torch.data_order import DataOrder
@@ -90,8 +92,11 @@ class RecordedRound:
     async def _run_audit(self, fork_server, cache, task, body):
         inbox = StateInbox(max_state_size=2 * self.recording.state_size)
         profile = ScriptProfile.from_recording(self.recording, 0)
+        record = Mock(round=0, membership=None)
+        source = Mock(read_record=AsyncMock(return_value=record))
+        history = SettingHistory(source, record, ScriptSettings.from_config(self.config))
         replayer = Replayer(
-            self.config, fork_server, profile, cache, inbox, asyncio.Semaphore(), 1, self.directory.parent, 3
+            self.config, fork_server, profile, cache, inbox, asyncio.Semaphore(), 1, self.directory.parent, 3, history
         )
         audit = asyncio.create_task(replayer.run_audit(Audit(task)))
         while not (await asyncio.wait([audit], timeout=0.02))[0]:
@@ -199,6 +204,11 @@ def test_replay_sees_the_fleet_with_which_the_worker_started(recorded, claimed_c
         train("sgd", {}, index)
 
     assert recorded.audit(claim={"worker_count": claimed_count}, script=check_fleet_and_train).outcome == "match"
+
+
+@pytest.mark.parametrize(("changes", "outcome"), [({}, "match"), ({"slice_hashes": ("0", "0")}, "missing_state")])
+def test_settings_that_the_run_has_never_had_are_not_replayed_and_convict_nobody(recorded, changes, outcome):
+    assert recorded.audit(claim={"setting_digests": {"workers": "unknown"}}, **changes).outcome == outcome
 
 
 @pytest.mark.parametrize(("claimed_steps", "expected_steps"), [(0, 3), (8, 8), (1000, 8)])

@@ -13,11 +13,13 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from harness.audited_runs import create_config
+from harness.audited_runs import create_config, start_audited_run
+from harness.audited_script import create_loader, create_model
 from pullpush import Worker, load_worker_config
 from pullpush.auditor.fork_server import ForkServer
 from pullpush.auditor.replay_process import ReplayProcess
 from pullpush.auditor.self_test import check_replay
+from pullpush.auditor.service import run_auditor
 from pullpush.launcher.deploy.host_workers import HostWorkers
 from pullpush.launcher.deploy.worker_watch import WorkerWatch
 from pullpush.worker import environment
@@ -35,13 +37,51 @@ def test_script_reads_the_worker_count_that_it_claims(tmp_path, monkeypatch, wor
     assert environment.load_worker_config(config.path).document == config.document
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-1033: the claim has only the worker count, and no shard sizes")
 def test_script_reads_the_same_shard_sizes_from_each_revision_of_the_cluster_file(tmp_path):
     config = create_config(tmp_path)
     expected = load_worker_config(config.path).shard_sizes
     groups = tuple(replace(group, shard_sizes=(2.0,) * group.count) for group in config.document.workers)
     replace(config.document, workers=groups).save(config.path)
     assert load_worker_config(config.path).shard_sizes == expected
+
+
+def train_with_editable_settings(index):
+    config = load_worker_config()
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.03)
+    for images, labels in Worker(model, optimizer).iterate(create_loader("sgd", index)):
+        optimizer.zero_grad()
+        scale = config.shard_sizes[index] / (config.run.min_local_steps or 1)
+        (scale * nn.functional.cross_entropy(model(images), labels)).backward()
+        optimizer.step()
+
+
+def test_each_worker_is_replayed_with_the_settings_that_it_has_read(tmp_path):
+    """WRONG-1033. Worker 0 keeps the first revision, and worker 1 the second, which the auditor's file never has."""
+
+    def edit_cluster_file(shard_sizes, min_local_steps):
+        document = run.config.document
+        workers = (replace(document.workers[0], shard_sizes=shard_sizes),)
+        settings = replace(document.run, min_local_steps=min_local_steps)
+        replace(document, run=settings, workers=workers).save(run.config.path)
+        run.wait_until(lambda: run.records[-1].membership.shard_sizes == shard_sizes)
+
+    def wait_for_audits():
+        first_round = len(run.records) + 2
+        run.wait_until(lambda: {0, 1} <= {event.worker for event in run.events if event.rounds[0] > first_round})
+        assert run.count_verdicts().keys() == {"passed"}, run.describe_state()
+
+    with start_audited_run(tmp_path, "sgd") as run:
+        run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_with_editable_settings))
+        for index in range(2):
+            run.start_process(f"worker-{index}", partial(train_with_editable_settings, index))
+        run.wait_until(lambda: run.events)
+        edit_cluster_file((1.5, 2.0), 2)
+        run.processes["worker-1"].kill()
+        run.start_process("worker-1", partial(train_with_editable_settings, 1))
+        wait_for_audits()
+        edit_cluster_file((2.0, 1.5), 3)
+        wait_for_audits()
 
 
 def test_launcher_replaces_the_worker_count_of_an_outdated_bundle(tmp_path):

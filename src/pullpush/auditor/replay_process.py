@@ -17,6 +17,7 @@ from pullpush.launcher.topology import get_worker_environment
 from pullpush.worker.audit.machine_faults import read_fault
 from pullpush.worker.audit.replay_files import POLL_SECONDS, ReplayJob, ReplaySetup, read_message, write_message
 from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
+from pullpush.worker.script_settings import SETTINGS_FILE_NAME, ScriptSettings
 from pullpush.worker_status import STATUS_FILE_VARIABLE, TOKEN_VARIABLE, WorkerStatus
 
 _LOG_TAIL_BYTES = 2000
@@ -99,10 +100,15 @@ async def start_replay(
     worker_index: int,
     worker_count: int,
     local_rank: int = 0,
+    settings: ScriptSettings | None = None,
 ) -> AsyncIterator[ReplayProcess]:
-    """Starts the script as a worker whose WORLD_SIZE is `worker_count`, and kills it at the end of the block."""
+    """Starts the script as a worker whose WORLD_SIZE is `worker_count`, and kills it at the end of the block.
+
+    The script reads `settings`, or those of `config`.
+    """
     with tempfile.TemporaryDirectory(dir=setup.input_directory, ignore_cleanup_errors=True) as directory:
         write_message(Path(directory, "setup"), setup)
+        write_message(Path(directory, SETTINGS_FILE_NAME), settings or ScriptSettings.from_config(config))
         status_path = Path(directory, "status")
         status_path.write_bytes(WorkerStatus(token=os.environ.get(TOKEN_VARIABLE, "")).encode())
         variables = get_worker_environment(config, worker_index, [worker_index])

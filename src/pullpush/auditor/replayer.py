@@ -5,7 +5,7 @@ import contextlib
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -21,13 +21,15 @@ from pullpush.auditor.replay_process import (
     start_replay,
 )
 from pullpush.auditor.self_test import ScriptProfile
+from pullpush.auditor.setting_history import SettingHistory
 from pullpush.auditor.state_inbox import Delivery, StateInbox
 from pullpush.concurrency import TRANSIENT_ERRORS
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
-from pullpush.protocol.audit import AuditReport, compute_environment_hash
+from pullpush.protocol.audit import AuditReport, ReplayClaim, compute_environment_hash
 from pullpush.protocol.audit_task import AuditTask
 from pullpush.worker.audit.replay_files import ReplayedRound, ReplayInputs, ReplayJob, ReplayResult, ReplaySetup
+from pullpush.worker.script_settings import ScriptSettings
 
 _BASE_TIMEOUT_SECONDS = 30.0
 _TIMEOUT_FACTOR = 10
@@ -38,6 +40,7 @@ _PROMPT_BYTES_PER_SECOND = 50e6
 then accepts further audits, unless the upload is in progress.
 """
 _MAX_DETAIL_LENGTH = 600
+_UNKNOWN_SETTINGS = "the worker's cluster file has settings that no round has had; give its host a new bundle"
 
 
 @dataclass
@@ -84,6 +87,7 @@ class Replayer:
     directory: Path
     first_worker_count: int
     """The size of the fleet in round 0."""
+    setting_history: SettingHistory
 
     async def run_audit(self, audit: Audit) -> AuditReport:
         """Runs `audit` and returns its report.
@@ -121,7 +125,7 @@ class Replayer:
         async with contextlib.AsyncExitStack() as early_start:
             with self.inbox.expect_state(task.audit_id, first_round, task.host, state_path) as delivery:
                 process: ReplayProcess | None = await early_start.enter_async_context(
-                    self._start_replay(task, inputs, claims[0].worker_count)
+                    self._start_replay(task, inputs, claims[0])
                 )
                 with audit.measure_phase("model"):
                     rounds = [await self.cache.write_inputs(entry, inputs) for entry in task.contributions]
@@ -143,6 +147,8 @@ class Replayer:
             for chain in chains:
                 job = replace(self.profile.create_job(chain, self.sketch_seed), saved_rounds=saved_rounds)
                 result = await self._judge_job(audit, inputs, job, process)
+                if result.outcome == "mismatch" and not await self._find_settings(task, chain[0].claim):
+                    return ReplayResult(outcome="missing_state", detail=f"{result.detail}; {_UNKNOWN_SETTINGS}")
                 if result.outcome != "match":
                     return result
                 process = None
@@ -179,8 +185,8 @@ class Replayer:
         self, audit: Audit, inputs: ReplayInputs, job: ReplayJob, process: ReplayProcess | None
     ) -> ReplayResult:
         async with contextlib.AsyncExitStack() as stack:
-            worker_count = 0 if job.kind == "control" else job.rounds[0].claim.worker_count
-            process = process or await stack.enter_async_context(self._start_replay(audit.task, inputs, worker_count))
+            claim = None if job.kind == "control" else job.rounds[0].claim
+            process = process or await stack.enter_async_context(self._start_replay(audit.task, inputs, claim))
             with audit.measure_phase("start"):
                 await process.wait_until_ready(_BASE_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * self.profile.start_seconds)
             async with self.slots:
@@ -189,18 +195,29 @@ class Replayer:
                 with audit.measure_phase("replay"):
                     return await process.wait_for_result(ReplayResult, timeout_seconds)
 
-    def _start_replay(
-        self, task: AuditTask, inputs: ReplayInputs, worker_count: int
-    ) -> contextlib.AbstractAsyncContextManager[ReplayProcess]:
-        """Starts the script with the claimed `worker_count` if the fleet can have had that size, else the task's."""
+    async def _find_settings(self, task: AuditTask, claim: ReplayClaim) -> ScriptSettings | None:
+        """A worker can read an edit shortly before it is committed, so the round after the audited ones counts too."""
+        last_round = task.contributions[-1].header.round + 1
+        return await self.setting_history.find_settings(claim.setting_digests, last_round)
+
+    @contextlib.asynccontextmanager
+    async def _start_replay(
+        self, task: AuditTask, inputs: ReplayInputs, claim: ReplayClaim | None
+    ) -> AsyncIterator[ReplayProcess]:
+        """Starts the script with the worker count and the settings of `claim`, if the run can have had them."""
         setup = ReplaySetup(input_directory=str(inputs.directory), manifest=self.cache.slicing.manifest)
+        worker_count = claim.worker_count if claim else 0
         if not max(self.first_worker_count, task.worker + 1) <= worker_count <= task.worker_count:
             worker_count = task.worker_count
-        return start_replay(self.fork_server, self.config, setup, task.worker, worker_count)
+        settings = (claim and await self._find_settings(task, claim)) or self.setting_history.own_settings
+        async with start_replay(
+            self.fork_server, self.config, setup, task.worker, worker_count, 0, settings
+        ) as process:
+            yield process
 
 
 def _split_at_restarts(rounds: Sequence[ReplayedRound]) -> list[tuple[ReplayedRound, ...]]:
-    """Splits `rounds` at each reset and each change of `worker_count`, where the worker can have restarted.
+    """Splits `rounds` at each reset and each change of the claimed configuration, where the worker can have restarted.
 
     Raises UnavailableError if a contribution is missing.
     """
@@ -209,7 +226,8 @@ def _split_at_restarts(rounds: Sequence[ReplayedRound]) -> list[tuple[ReplayedRo
         previous = chains[-1][-1]
         if not replayed.claim.is_reset and previous.contribution.next_round != replayed.commit.round:
             raise UnavailableError(f"the task lacks the contribution that precedes round {replayed.commit.round}")
-        if replayed.claim.is_reset or replayed.claim.worker_count != previous.claim.worker_count:
+        old, new = ((claim.worker_count, claim.setting_digests) for claim in (previous.claim, replayed.claim))
+        if replayed.claim.is_reset or old != new:
             chains.append((replayed,))
         else:
             chains[-1] += (replayed,)

@@ -12,6 +12,7 @@ from pullpush.auditor.fork_server import ForkServer, Script
 from pullpush.auditor.model_cache import ModelCache
 from pullpush.auditor.replayer import Audit, Replayer
 from pullpush.auditor.self_test import ScriptProfile, run_self_test, select_tested_worker
+from pullpush.auditor.setting_history import SettingHistory
 from pullpush.auditor.state_inbox import StateInbox
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, create_event_loop, race, start_task, try_each
 from pullpush.config import Config
@@ -27,6 +28,7 @@ from pullpush.transport.budget import BASE_LIMITS, Limit, charge_log_record
 from pullpush.transport.credentials import Identity, read_sketch_seed
 from pullpush.transport.service import Service
 from pullpush.worker.environment import select_worker_state_directory
+from pullpush.worker.script_settings import ScriptSettings
 
 _CALL_IDLE_SECONDS = 4.0
 _HEAD_INTERVAL_SECONDS = 2.0
@@ -167,6 +169,7 @@ class Auditor(Service):
             sketch_seed=self._sketch_seed,
             directory=directory,
             first_worker_count=first_record.membership.worker_count,
+            setting_history=SettingHistory(self._source, first_record, ScriptSettings.from_config(self.config)),
         )
 
     async def _complete_audit(self, replayer: Replayer, audit: Audit) -> None:

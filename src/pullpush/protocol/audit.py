@@ -9,6 +9,7 @@ from pullpush.files import compute_hash
 from pullpush.protocol.layout import MAX_TENSOR_COUNT
 
 Text = Annotated[str, Meta(max_length=200)]
+_Digest = Annotated[str, Meta(max_length=16)]
 ReplayEnvironment = Annotated[dict[Text, Text], Meta(max_length=128)]
 """The device, library versions, thread count, instruction set and variables on which a round's exact result depends."""
 
@@ -34,7 +35,8 @@ class ReplayClaim(Struct, frozen=True, kw_only=True):
     """The worker's `Round.gain_factor`. A replay uses the value in its task, which the leader has checked."""
     worker_count: Annotated[int, Meta(ge=0, le=2**20)] = 0
     """The WORLD_SIZE with which the worker's process started. Workers may have been added since."""
-
+    setting_digests: Annotated[dict[_Digest, _Digest], Meta(max_length=7)] = {}
+    """The digests of the `ScriptSettings` that the worker's script has read."""
     local_steps: Annotated[int, Meta(ge=0, le=2**32)] = 0
     """The worker's `Round.local_steps`, which exceeds the commit's if `min_local_steps` was raised in a short round."""
     draw_digest: Annotated[str, Meta(max_length=16)] = ""

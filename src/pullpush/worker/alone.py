@@ -16,6 +16,7 @@ from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest
 from pullpush.worker import environment
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.round_arrays import Outcome, Round
+from pullpush.worker.script_settings import create_script_config
 from pullpush.worker.unconnected_arrays import create_arrays
 
 _LAUNCHER_VARIABLES = (
@@ -37,7 +38,7 @@ def is_alone(cluster_file: str | PathLike[str] | None) -> bool:
 def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Config:
     """Returns the launcher's cluster file, or else `cluster_file`, or else the settings with which to train alone."""
     if not is_alone(cluster_file):
-        return environment.resize_audited_fleet(environment.load_worker_config(cluster_file))
+        return create_script_config(environment.load_worker_config(cluster_file))
     roles: tuple[Role, ...] = "coordinator", "aggregator", "replica"
     servers = [
         ServerSpec(name=role, role=role, site="alone", host=LOOPBACK_HOST, port=port)  # Nothing connects to them.

@@ -5,8 +5,6 @@ import os
 from os import PathLike
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory
@@ -34,25 +32,6 @@ def get_world_size(config: Config) -> int:
     """Returns the number of workers that the fleet had when this process started."""
     text = os.environ.get("PULLPUSH_WORKER_COUNT", "")
     return int(text) if text.isdecimal() else config.worker_count
-
-
-def resize_audited_fleet(config: Config) -> Config:
-    """Returns the `config` that a script reads. In an audited run, its `worker_count` is the claimed `get_world_size`.
-
-    A worker and its replay then read one value, whichever revision of the cluster file each host has.
-    """
-    worker_count = get_world_size(config)
-    is_audited = config.algorithm.rule == "audited" or REPLAY_DIRECTORY_VARIABLE in os.environ
-    if not is_audited or worker_count == config.worker_count:
-        return config
-    entries = [
-        replace(group, count=1, shard_sizes=group.shard_sizes and group.shard_sizes[offset : offset + 1])
-        for group in config.document.workers
-        for offset in range(group.count)
-    ]
-    workers = tuple(entries[min(index, len(entries) - 1)] for index in range(worker_count))
-    run = replace(config.run, quorum=None, revoked_workers=None)
-    return Config(replace(config.document, run=run, workers=workers, spares=(), revoked=()), config.path)
 
 
 def resolve_worker_index(config: Config, index: int | None) -> int:

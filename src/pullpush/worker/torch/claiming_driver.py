@@ -3,6 +3,7 @@
 from pullpush.protocol.audit import ReplayClaim, ReplayEnvironment
 from pullpush.worker.environment import get_world_size
 from pullpush.worker.round_arrays import Round
+from pullpush.worker.script_settings import get_setting_digests
 from pullpush.worker.torch.input_digests import update_draw_digest
 from pullpush.worker.torch.local_round import LocalWork
 from pullpush.worker.torch.round_driver import RoundDriver
@@ -42,6 +43,7 @@ class ClaimingDriver(RoundDriver):
             environment_hash=environment_hash,
             gain_factor=local_round.round.gain_factor,
             worker_count=get_world_size(self._array_worker.config),
+            setting_digests=get_setting_digests(self._array_worker.config),
             local_steps=local_round.round.local_steps,
             draw_digest=self._draw_digest,
             batch_digest=local_round.batch_digest,
