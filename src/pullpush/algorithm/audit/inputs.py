@@ -31,6 +31,8 @@ class AuditInputs:
     """False for an index that the operator has drained."""
     has_auditor: Mask
     """Whether a live auditor can read the worker's shard."""
+    gain_factors: Doubles | None = None
+    """Per contribution: the factor on the drift gain that its replay uses. None takes it from `shard_sizes`."""
     quorum: int = 1
     """The number of contributions that must have weight."""
 
