@@ -137,6 +137,7 @@ def shuffle(
     from pullpush.shuffle.host import copy_shards, exchange_samples
     from pullpush.shuffle.receiver import ShuffleOptions
     from pullpush.shuffle.shard_directory import claim_output_directory
+    from pullpush.shuffle.slots import list_slots, renumber_shards
 
     config = Config.load(cluster_file)
     identity, workers = _select_shards(config, host)
@@ -158,6 +159,7 @@ def shuffle(
     remaining_seconds = (parse_finish_by(finish_by, now) - now).total_seconds() if finish_by else math.inf
     options = ShuffleOptions(
         output_directory=output_directory,
+        slots=list_slots(config),
         find_local_directory=find_local_directory,
         link_bytes_per_second=link_megabits * 1e6 / 8,
         timeout_seconds=timeout_seconds,
@@ -169,6 +171,7 @@ def shuffle(
         _show_progress(str(state_directory)) as progress,
         asyncio.Runner(loop_factory=create_event_loop) as runner,
     ):
+        renumber_shards(config, workers, output_directory)
         results = runner.run(
             copy_shards(config, identity, workers, options, progress, may_record=record_absent or is_worker_host)
             if from_copy

@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec import Struct
 from rich.progress import Progress
 
+from pullpush.client import Client
 from pullpush.concurrency import gather_all
 from pullpush.config import Config
 from pullpush.errors import ConfigError
@@ -18,8 +19,10 @@ from pullpush.revocation_files import read_revocations
 from pullpush.shuffle import messages
 from pullpush.shuffle.sample_index import SampleIndex, list_class_names
 from pullpush.shuffle.shard_index import Batch, ShardHeader, compute_index_id, encode_masks, write_shard_index
+from pullpush.shuffle.slots import list_slots
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
+from pullpush.transport.sockets import is_listening
 
 
 class IndexSummary(Struct, frozen=True):
@@ -46,20 +49,21 @@ def index_samples(
         )
     host_sites = dict(zip(config.worker_hosts, config.worker_sites, strict=True))
     class_names = list_class_names(copy_directory, host_sites)
-    revoked_workers = _list_revoked_workers(config)
-    workers = [worker for worker in range(config.worker_count) if worker not in revoked_workers]
+    unused_workers = _list_unused_workers(config, offline=offline)
+    workers = [worker for worker in range(config.worker_count) if worker not in unused_workers]
     with contextlib.closing(SampleIndex(index_path)) as index:
         task = progress.add_task("Indexing", total=None)
         hashed_count = index.scan_copy(copy_directory, host_sites, lambda count: progress.advance(task, count))
+        index.renumber_workers(list_slots(config))
         sample_counts, assigned_count = index.assign_workers(workers)
         progress.update(task, total=sum(sample_counts.values()))
 
         def iterate_shards() -> Iterator[tuple[int, ShardHeader, list[Batch]]]:
             task = progress.add_task("Uploading", total=sum(sample_counts.values()))
             for worker, batch_iterator in index.iterate_shards(host_sites):
-                # A revoked index may never train, so it repeats another worker's share, for a spare that takes it.
+                # An unused index may never train, so it repeats another worker's share, for a spare that takes it.
                 batches = list(batch_iterator)
-                for receiver in (worker, *revoked_workers[workers.index(worker) :: len(workers)]):
+                for receiver in (worker, *unused_workers[workers.index(worker) :: len(workers)]):
                     header = ShardHeader(
                         nonce=secrets.token_hex(16),
                         site_worker_count=config.worker_sites.count(config.worker_sites[receiver]),
@@ -71,21 +75,25 @@ def index_samples(
                 progress.advance(task, sample_counts[worker])
 
         if not offline:
-            asyncio.run(_upload_shards(config, iterate_shards(), revoked_workers))
+            asyncio.run(_upload_shards(config, iterate_shards(), unused_workers))
     return IndexSummary(sum(sample_counts.values()), len(class_names), hashed_count, assigned_count)
 
 
-def _list_revoked_workers(config: Config) -> list[int]:
-    """Returns the indices whose listed host is revoked. Raises ConfigError if there is no other."""
-    revocations = read_revocations(config) | config.revoked_hosts | config.revoked_workers
+def _list_unused_workers(config: Config, *, offline: bool) -> list[int]:
+    """Returns the indices that are drained or whose listed host is revoked. Raises ConfigError if there is no other."""
+    revocations = {*read_revocations(config), *config.revoked_hosts, *config.revoked_workers}
+    if not offline and any(map(is_listening, config.get_servers("coordinator"))):
+        with Client(config) as client:
+            if roster := client.get_membership().roster:
+                revocations.update(roster.drained_indices, client.get_revocations())
     workers = [worker for worker, host in enumerate(config.worker_hosts) if {worker, host} & revocations]
     if len(workers) == config.worker_count:
-        raise ConfigError(f"{config.path} has no worker host that is not revoked, so no host could send its samples")
+        raise ConfigError(f"{config.path} has only revoked and drained worker hosts, so no host could send its samples")
     return workers
 
 
 async def _upload_shards(
-    config: Config, shards: Iterator[tuple[int, ShardHeader, list[Batch]]], revoked_workers: list[int]
+    config: Config, shards: Iterator[tuple[int, ShardHeader, list[Batch]]], unused_workers: list[int]
 ) -> None:
     transport = Transport(config, OPERATOR)
     aggregators = transport.config.get_servers("aggregator")
@@ -101,7 +109,7 @@ async def _upload_shards(
                 server = candidates[worker % len(candidates)].name
                 async with transport.request(server, url_path, messages.stream_file(path), idle_seconds=60):
                     pass
-            if worker in revoked_workers:  # Its host cannot record the shard, and no other host is to wait for that.
+            if worker in unused_workers:  # Its host cannot record the shard, and no other host is to wait for that.
                 await transport.fetch(server, messages.RECORD.get_path(worker, index_id), encode_masks({}))
     finally:
         await transport.close()

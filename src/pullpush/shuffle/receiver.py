@@ -49,6 +49,8 @@ class ShuffleOptions:
     """The options of `pullpush shuffle` on one host."""
 
     output_directory: Path
+    slots: Sequence[str]
+    """The result of `list_slots`."""
     find_local_directory: Callable[[str], Path | None]
     """Returns where this machine has the samples of a host, or None if they must be fetched."""
     link_bytes_per_second: float
@@ -99,6 +101,7 @@ class ShardReceiver:
         try:
             with self._directory.hold_lock():
                 await self._download_index()
+                self._directory.write_slot(self._options.slots[self._worker])
                 return await self._fill_directory(may_record=may_record)
         except (PullPushError, OSError) as error:
             return error

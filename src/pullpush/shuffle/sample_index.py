@@ -111,6 +111,23 @@ class SampleIndex:
             self._database.execute("DELETE FROM samples WHERE scan_id != ?", [scan_id])
         return hashed_count
 
+    def renumber_workers(self, slots: Sequence[str]) -> None:
+        """Moves each share to the index that its slot has in `slots`, and releases the shares of absent slots."""
+        indices = {slot: worker for worker, slot in enumerate(slots)}
+        with self._database as database:
+            database.execute("CREATE TABLE IF NOT EXISTS slots (worker INTEGER PRIMARY KEY, slot)")
+            stored = database.execute("SELECT worker, slot FROM slots")
+            changes = {worker: indices.get(slot, _RELEASED) for worker, slot in stored if indices.get(slot) != worker}
+            # A new host takes the share of an absent one, which is a random share too and needs no rebalancing.
+            known_slots = {slot for (slot,) in database.execute("SELECT slot FROM slots")}
+            new_workers = (worker for slot, worker in indices.items() if slot not in known_slots)
+            changes |= zip([old for old, new in changes.items() if new == _RELEASED], new_workers, strict=False)
+            if changes:
+                database.create_function("renumber", 1, lambda worker: changes.get(worker, worker))
+                database.execute("UPDATE samples SET worker = renumber(worker) WHERE worker != renumber(worker)")
+            database.execute("DELETE FROM slots")
+            database.executemany("INSERT INTO slots VALUES (?, ?)", enumerate(slots))
+
     def assign_workers(self, workers: Sequence[int]) -> tuple[dict[int, int], int]:
         """Returns each worker's sample count, and the number of samples assigned. The counts differ by at most 1.
 

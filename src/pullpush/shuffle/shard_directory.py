@@ -101,6 +101,7 @@ class ShardDirectory:
         self._index_path = output_directory / STATE_DIRECTORY_NAME / f"{worker}.index"
         """Names every file that a shuffle may have written into the directory."""
         self.download_path = self._index_path.with_suffix(".download")
+        self._slot_path = self._index_path.with_suffix(".slot")
 
     @contextlib.contextmanager
     def hold_lock(self) -> Iterator[None]:
@@ -120,6 +121,27 @@ class ShardDirectory:
                 raise ConfigError(f"another `pullpush shuffle` is writing {self.final_path}") from None
             self._path = os.fsencode(self.final_path if self.final_path.exists() else self._partial_path)
             yield
+
+    def read_slot(self) -> str:
+        """Returns the slot for which the directory was last written, or "" if that is unknown. Needs no lock."""
+        try:
+            return self._slot_path.read_text(errors="replace")
+        except FileNotFoundError:
+            return ""
+
+    def write_slot(self, slot: str) -> None:
+        """Records the slot whose samples the directory holds. A wrong value only causes transfers."""
+        self._slot_path.write_text(slot)
+
+    def move_files(self, target: "ShardDirectory") -> None:
+        """Gives the samples to `target`, unpublished, unless that has a directory."""
+        if os.path.exists(target._path) or not (os.path.exists(self._path) and self._index_path.exists()):
+            return
+        shutil.copyfile(self._index_path, target._index_path)  # First, so that each file is always named by an index.
+        target.write_slot(self.read_slot())
+        os.rename(self._path, target._partial_path)
+        for path in (self._slot_path, self._index_path, self.missing_list_path):
+            path.unlink(missing_ok=True)
 
     def unpublish(self) -> None:
         """Renames the directory to `<worker>.partial`, so that no script trains on it."""
