@@ -133,6 +133,15 @@ def test_persistently_down_weighted_workers_get_a_warning():
     assert create_statistics([healthy] * 100 + rounds, list("aaaa")).find_left_out_workers() == []
 
 
+@pytest.mark.parametrize("round_count", range(200, 205))
+def test_worker_that_loses_many_of_its_rounds_gets_a_warning_after_each(round_count):
+    """WRONG-1300"""
+    periods = {0: (0, 1, 2, 3, 4), 1: (0,), 2: (0, 1, 3), 3: (0, 1, 2, 3)}
+    rounds = [{index: (1, 1) for index in periods if number % 5 in periods[index]} for number in range(round_count)]
+    workers = create_statistics(rounds, list("aaaa"), {1: "non-finite", 2: "late"}).find_left_out_workers()
+    assert workers == [LeftOutWorker(1, "a", "non-finite"), LeftOutWorker(2, "a", "late")]
+
+
 def test_worker_is_counted_only_while_it_is_part_of_the_run():
     phases = dict.fromkeys(("collect_seconds", "weigh_seconds", "reduce_seconds", "commit_seconds"), 1.0)
     options = {"sync_seconds": 1, "discarded_seconds": 0, "site_bytes": {}, **phases}

@@ -16,6 +16,8 @@ LEFT_OUT_WINDOW = 20
 DOWN_WEIGHTED_WINDOW = 200
 """Honest workers are down-weighted for tens of rounds at a time, mostly as the learning rate reaches zero."""
 _MIN_LEFT_OUT_WINDOW = 5
+_RECOVERY_ROUND_COUNT = 3
+"""The consecutive trusted rounds that end a warning. A worker that often fails also has single such rounds."""
 _LEFT_OUT_TRUST = 0.1
 _DOWN_WEIGHTED_TRUST = 0.7
 """Below this mean trust, a class that only the worker and a few others hold can lose tens of points of accuracy: see
@@ -216,8 +218,11 @@ class RunStatistics:
             if totals.round_count < _MIN_LEFT_OUT_WINDOW or index in self.records[-1].excluded_workers:
                 continue
             if totals.trust_sum < _LEFT_OUT_TRUST * totals.round_count or index in down_weighted:
-                reasons = totals.reasons + Counter({"down-weighted": totals.accepted_count})
-                result.append(LeftOutWorker(index, recent.worker_sites[index], reasons.most_common(1)[0][0]))
+                reasons: dict[str, float] = {
+                    **totals.reasons,
+                    "down-weighted": totals.accepted_count - totals.trust_sum,
+                }
+                result.append(LeftOutWorker(index, recent.worker_sites[index], max(reasons, key=reasons.__getitem__)))
         return result
 
     def find_low_tensor_trusts(self) -> dict[int, float]:
@@ -240,14 +245,19 @@ class RunStatistics:
         return self.select_rounds(self.records[-round_count - 1 :], self.timings, self.worker_sites)
 
     def _find_down_weighted_workers(self) -> set[int]:
-        """Returns the workers with a low mean trust in their accepted rounds, unless they have just recovered."""
-        recovered = {member.worker for member in self.records[-1].sealed if member.trust >= _DOWN_WEIGHTED_TRUST}
+        """Returns the workers with a low mean trust, where a lost round has 0, unless they have recovered."""
+        trusted_counts = Counter(
+            member.worker
+            for record in self.records[-_RECOVERY_ROUND_COUNT:]
+            for member in record.sealed
+            if member.trust >= _DOWN_WEIGHTED_TRUST
+        )
         return {
             index
             for index, totals in enumerate(self.worker_totals)
-            if totals.accepted_count >= _MIN_LEFT_OUT_WINDOW
-            and totals.trust_sum < _DOWN_WEIGHTED_TRUST * totals.accepted_count
-            and index not in recovered
+            if totals.round_count >= _MIN_LEFT_OUT_WINDOW
+            and totals.trust_sum < _DOWN_WEIGHTED_TRUST * totals.round_count
+            and trusted_counts[index] < _RECOVERY_ROUND_COUNT
         }
 
 
