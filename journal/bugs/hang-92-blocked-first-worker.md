@@ -20,4 +20,4 @@ would read a shared cache that worker 0 has half written, and the run could fini
 
 **Tests.** The expected failure in `tests/cli/test_blocked_first_worker.py`.
 
-**Closed in 0.3.0.** [exact-resumption](../exact-resumption.md) has the design and the tests that supersede those above.
+**Still open without `--resume`.** [exact-resumption](../exact-resumption.md) has the design, in which the user states the missing fact. The argument above applies to it unchanged, and `test_quorum_resumes_by_itself_while_the_first_worker_blocks` is now the expected failure.

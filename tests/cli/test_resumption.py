@@ -113,3 +113,18 @@ def test_init_compares_the_model_before_it_changes_anything(tmp_path, launch):
     launch([*INIT, "--resume"], "1 / 0")
     initial_path = tmp_path / "run" / "initial.safetensors"
     assert initial_path.read_bytes() == files[initial_path]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-92: the comparison with round 0 waits for worker 0")
+def test_quorum_resumes_by_itself_while_the_first_worker_blocks(tmp_path, launch):
+    arguments = ["run", "--workers", 2, "--quorum", 1, *RUN[3:]]
+    launch(arguments, failing_round=2, expected_code=2)
+    script = "import runpy, pullpush.launcher.initial_model as module; module._NOTICE_SECONDS = 0.2\n"
+    script += "runpy.run_module('pullpush.cli', run_name='__main__')"
+    prelude = "if os.environ['RANK'] == '0': import time; time.sleep(3600)"
+    environment = os.environ | {"PRELUDE": prelude, "WEIGHT": WEIGHT, "FAILING_ROUND": "0"}
+    command = [sys.executable, "-c", script, *map(str, arguments), "--", *COMMAND]
+    with subprocess.Popen(command, cwd=tmp_path, env=environment, stderr=subprocess.PIPE, text=True) as launcher:
+        line = next(line for line in launcher.stderr if "Waiting for worker 0" in line or "Resuming the run" in line)
+        launcher.terminate()
+    assert "Resuming the run" in line
