@@ -1,5 +1,6 @@
 """Small simulations of the promises on accuracy. journal/accuracy-open.md describes the expected failures."""
 
+import dataclasses
 import functools
 
 import numpy as np
@@ -10,6 +11,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.battery import SCENARIOS
 from benchmarks.colluding_attacks import AttackOptions, ColludingAttack
 from benchmarks.replacement import continue_run, train_with_copies
+from benchmarks.simulation.baseline import train_baseline
 from benchmarks.simulation.cluster import Simulation
 from benchmarks.simulation.problem import Scenario, create_problem
 from benchmarks.sweep import run_once
@@ -282,3 +284,21 @@ def test_honest_worker_with_a_sorted_shard_is_not_taken_for_an_opponent_after_ro
         for _ in range(150):
             simulation.run_round()
             assert simulation.round_number <= 100 or simulation.weight_fractions.min() > 0.5
+
+
+@mark_known_issue("ACCURACY-7: without auditors, no rule can tell these two runs apart")
+def test_one_set_of_messages_serves_an_honest_and_a_hostile_minority():
+    """journal/trusted-workers.md. Two of 20 workers alone hold four classes, whose labels can be swapped in pairs.
+
+    In one run their labels are the true ones. In the other they swapped them, and follow the protocol otherwise.
+    Both runs give this one model, and only their held-out labels differ.
+    """
+    scenario = Scenario(worker_count=20, round_count=40, local_steps=50, exclusive_holder_count=2)
+    simulation = Simulation(scenario, AlgorithmSettings())
+    with threadpool_limits(1):
+        expected = train_baseline(dataclasses.replace(scenario, learning_rate=0.2))["accuracy"]
+        honest_accuracy = simulation.run()["accuracy"]
+        labels = simulation.problem.held_out[1]
+        labels[:] = np.where(labels >= 16, labels ^ 1, labels)
+        hostile_accuracy = simulation.evaluate()["accuracy"]
+    assert honest_accuracy + hostile_accuracy > (expected - 1) + (expected - 3)

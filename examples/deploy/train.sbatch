@@ -13,6 +13,8 @@
 # one worker, with the COMMAND `torchrun --standalone --nproc-per-node gpu train.py`, or set WORKERS_PER_NODE and let
 # `python train.py` select its device by LOCAL_RANK.
 #
+# From ten workers on, add --auditors or --set run.trust_workers=true to the second `pullpush init` below.
+#
 # The first three nodes are servers and the others workers. RUN_DIRECTORY must be on a shared file system, and receives
 # the committed rounds and model.safetensors, but no key. Keys stay under LOCAL_DIRECTORY (by default /var/tmp), which must
 # be on each node's own disk: the signing keys on the first node, and on every node its own bundle.

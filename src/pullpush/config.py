@@ -59,6 +59,8 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     pause_seconds: Annotated[float, Meta(ge=0, le=1e7)] | None = None
     seed: Annotated[int, Meta(ge=0, le=2**32 - 1)] | None = None
     batch_norm_start: Literal["keep", "reset"] | None = None
+    trust_workers: bool | None = None
+    """The operator's statement that no worker is hostile. `init` requires it of a new run with f > 0 and no auditor."""
     takeover_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     clip_gradients: bool | None = None
     """False leaves an outlying batch's gradient unclipped, which can cost a BatchNorm model 50 points. Set it only if

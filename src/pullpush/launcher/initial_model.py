@@ -18,7 +18,7 @@ from pullpush.launcher.topology import get_worker_environment
 from pullpush.launcher.warm_start import fit_checkpoint
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays, remove_compile_prefixes
 from pullpush.protocol.records import Record
-from pullpush.storage.model_file import load_initial_model, load_model, save_model
+from pullpush.storage.model_file import conform_tensors, load_initial_model, load_model, save_model
 from pullpush.storage.model_state import compute_model_hash
 from pullpush.worker.environment import INITIAL_MODEL_VARIABLE
 from pullpush.worker_status import CPU_VARIABLE
@@ -136,6 +136,17 @@ def check_initial_model(config: Config, first_record: Record) -> None:
             f"the servers' run did not start from {path}, so their data directories are those of an earlier run; "
             "stop them, and copy the bundles to new directories"
         )
+
+
+def check_baseline_model(config: Config) -> None:
+    """Raises ConfigError if an evaluator on this machine could not load `gate.baseline_model`."""
+    gate = config.document.gate
+    if gate.baseline_model and gate.mode != "off" and config.initial_model_path.exists():
+        path, specs = config.resolve_path(gate.baseline_model), load_initial_model(config.initial_model_path)[1].specs
+        try:
+            conform_tensors(load_model(path)[0], specs, str(path))
+        except ConfigError as error:
+            raise ConfigError(f"gate.baseline_model: {error}") from None
 
 
 def _capture_model(

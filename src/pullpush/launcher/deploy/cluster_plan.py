@@ -85,7 +85,7 @@ class ClusterPlan:
                 raise ConfigError(f"{path} is beside its template; each run needs a directory of its own")
             config = Config(self._create_document(path, finish_by), path)
             check_auditors(config)
-            _check_admitted_workers(config)
+            _check_new_run(config)
             _check_earlier_run_is_absent(config)
             _check_outputs_are_absent(config)
             create_directory(path.parent)
@@ -95,7 +95,7 @@ class ClusterPlan:
         config = Config.load(path)
         check_auditors(config)
         if not (config.credentials_directory / f"{AUTHORITY}.key").exists():  # The first `init` of this file.
-            _check_admitted_workers(config)
+            _check_new_run(config)
             _check_outputs_are_absent(config)
         if any(astuple(self)) or self.seed is not None:
             is_complete = self.template or (self.servers and self.workers and self.rounds)
@@ -104,7 +104,7 @@ class ClusterPlan:
             if not (
                 is_complete
                 and has_same_deadline
-                and replace(self._create_document(path, config.run.finish_by), revoked=())
+                and replace(self._create_document(path, config.run.finish_by, config.document), revoked=())
                 == replace(config.document, revoked=())
             ):
                 raise ConfigError(f"{path} exists and differs from these options; edit it and run `init` without them")
@@ -124,8 +124,12 @@ class ClusterPlan:
         print(f"The run's finish_by is {finish_by.isoformat(timespec='seconds')}", file=sys.stderr)
         return finish_by
 
-    def _create_document(self, path: Path, finish_by: datetime | None) -> ClusterFile:
+    def _create_document(
+        self, path: Path, finish_by: datetime | None, stored: ClusterFile | None = None
+    ) -> ClusterFile:
         document = self._load_template(self.template) if self.template else self._plan_hosts(path)
+        if stored and not self.template:
+            document = _keep_stored_defaults(document, stored)
         run = replace(
             document.run,
             rounds=self.rounds or document.run.rounds,
@@ -228,6 +232,20 @@ class ClusterPlan:
         return tuple(groups)
 
 
+def _keep_stored_defaults(planned: ClusterFile, stored: ClusterFile) -> ClusterFile:
+    """Returns `planned` with the values of `stored` that the release which wrote it chose, and no option did.
+
+    These are `[algorithm]` except its rule, and the roles' placement if the hosts and the first port are equal.
+    """
+
+    def describe_hosts(document: ClusterFile) -> tuple[list[tuple[str, str]], int]:
+        locations = [(spec.site, spec.host) for spec in document.servers if spec.role == "aggregator"]
+        return locations, min(spec.port for spec in document.servers)
+
+    servers = stored.servers if describe_hosts(planned) == describe_hosts(stored) else planned.servers
+    return replace(planned, servers=servers, algorithm=replace(stored.algorithm, rule=planned.algorithm.rule))
+
+
 def _select_gate_mode(template: Path) -> GateMode:
     """Returns the template's `gate.mode`. "off" is inherited only if its run began with it, and so is no override."""
     configs = [Config.load(path) for path in _list_link_paths(template)]
@@ -261,6 +279,23 @@ def _read_template_revocations(template: Path) -> set[str]:
     return find_revoked_hosts(config)
 
 
+def _check_new_run(config: Config) -> None:
+    _check_admitted_workers(config)
+    _check_trusted_hosts(config)
+    _check_defense(config)
+
+
+def _check_trusted_hosts(config: Config) -> None:
+    """Raises ConfigError if a revoked host would get the keys of a server or an auditor."""
+    specs: tuple[ServerSpec | AuditorSpec, ...] = (*config.document.servers, *config.document.auditors)
+    for spec in specs:
+        if spec.host in config.revoked_hosts:
+            raise ConfigError(
+                f"{config.path}: the revoked host {spec.host} would get the keys of {spec.name}; choose other hosts "
+                "with --servers and --auditors, or in the file"
+            )
+
+
 def _check_admitted_workers(config: Config) -> None:
     """Raises ConfigError if a new run could not reach its quorum without the revoked hosts, even with its spares."""
     membership = Membership.from_config(config)
@@ -269,6 +304,16 @@ def _check_admitted_workers(config: Config) -> None:
         raise ConfigError(
             f"{config.path}: the revoked hosts leave {count} workers for a quorum of {config.quorum}; add workers or "
             "spares, or lower the quorum"
+        )
+
+
+def _check_defense(config: Config) -> None:
+    """Raises ConfigError if a new run is to tolerate attackers without auditors: see journal/trusted-workers.md."""
+    if config.byzantine_count and not config.auditors and not config.run.trust_workers:
+        raise ConfigError(
+            f"{config.path}: without auditors, {config.byzantine_count} of its {config.worker_count} workers could "
+            "ruin the model or plant a backdoor unnoticed. Add auditors (--auditors all=HOST,HOST), or state that "
+            "you trust every worker (--set run.trust_workers=true, or `trust_workers = true` under [run])"
         )
 
 

@@ -30,9 +30,9 @@ from pullpush.client import Client
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.inspection.server_health import ServerHealth, probe_servers
-from pullpush.launcher.deploy.bundles import list_host_identities, load_certificate
+from pullpush.launcher.deploy.bundles import is_bundle_file, list_host_identities, load_certificate
 from pullpush.launcher.deploy.member_check import find_member_problems
-from pullpush.launcher.initial_model import check_initial_model
+from pullpush.launcher.initial_model import check_baseline_model, check_initial_model
 from pullpush.protocol import routes
 from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.protocol.layout import Layout
@@ -102,7 +102,7 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
             message = f"round 0 {problem}, so it was not compared; {_read_leader_state(client)}"
             findings.append(Finding("error" if is_ready else "warning", "model", message))
     if not (head and head.commit.is_final):
-        findings += check_deadline(config, health, now)
+        findings += [*check_deadline(config, health, now), *_check_baseline(config)]
     findings += [*_check_hosts(config, health), *asyncio.run(_check_links(config, health, layout))]
     return findings + list(check_disks(config, layout, health.replicas, manifest))
 
@@ -110,7 +110,17 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
 def run_offline_checks(config: Config) -> list[Finding]:
     """Checks only the files on this machine, as before any host is rented."""
     now = datetime.now(UTC)
-    return [*check_placement(config), *check_certificates(config, now), *check_deadline(config, ServerHealth(), now)]
+    findings = [*check_placement(config), *check_certificates(config, now), *_check_baseline(config)]
+    return findings + list(check_deadline(config, ServerHealth(), now))
+
+
+def _check_baseline(config: Config) -> Iterator[Finding]:
+    """Reports a `gate.baseline_model` that cannot be loaded. A bundle does not include that file."""
+    try:
+        if not is_bundle_file(config):
+            check_baseline_model(config)
+    except ConfigError as error:
+        yield Finding("error", "model", str(error))
 
 
 def _read_leader_state(client: Client) -> str:

@@ -4,14 +4,13 @@ from collections.abc import Mapping, Sequence
 
 from pullpush.config import Config
 from pullpush.launcher.auditors import create_auditor_process
-from pullpush.launcher.initial_model import write_initial_model
+from pullpush.launcher.initial_model import check_baseline_model, write_initial_model
 from pullpush.launcher.local.local_cluster import has_stored_final_round
 from pullpush.launcher.local.local_options import LocalOptions
 from pullpush.launcher.local.local_run import LocalRun, RunResult
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.script_monitor import ScriptPolicy
 from pullpush.launcher.topology import create_worker_process
-from pullpush.storage.model_file import conform_tensors, load_initial_model, load_model
 
 
 def run_script(
@@ -31,7 +30,7 @@ def run_script(
 
     with LocalRun.open(options, write_model, compare_model=not resume) as run:
         if not has_stored_final_round(run.config):
-            _check_baseline_model(run.config)
+            check_baseline_model(run.config)
         indices = range(options.worker_count)
 
         def create_process(index: int, host: str) -> ManagedProcess:
@@ -45,10 +44,3 @@ def run_script(
         for auditor in auditors:
             auditor.environment |= environment
         return run.execute(processes, create_process, policy, {}, evaluator_command, auditors)
-
-
-def _check_baseline_model(config: Config) -> None:
-    """Raises ConfigError before the training if the evaluator could not load `gate.baseline_model`."""
-    if (name := config.document.gate.baseline_model) and config.initial_model_path.exists():
-        path = config.resolve_path(name)
-        conform_tensors(load_model(path)[0], load_initial_model(config.initial_model_path)[1].specs, str(path))
