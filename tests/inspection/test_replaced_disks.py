@@ -1,13 +1,52 @@
-"""Replicas whose disks are replaced under the same address, which no command checks."""
+"""Replicas whose disks are replaced under the same address, which `init` does not see."""
 
+import contextlib
 import signal
 
 import numpy as np
 import pytest
 
-from pullpush import Client, UnavailableError
+from pullpush import ArrayWorker, Client, UnavailableError, save_model
+from pullpush.config import Config
+from pullpush.launcher.deploy import last_copies
+from pullpush.launcher.deploy.host import stop_host
+from pullpush.storage.store import Store
+from tests.cli.commands import reserve_port_range, run_pullpush, start_pullpush, wait_until
+from tests.cli.test_deployment import SERVER_HOSTS
 from tests.cli.test_etcd_member import remove_disk
-from tests.inspection.test_retention import start_run, train_rounds
+from tests.inspection.test_retention import TENSORS, start_run, train_rounds
+
+
+def test_stop_waits_until_the_only_copy_of_a_round_is_on_another_host(tmp_path, monkeypatch):
+    """LOSS-1250. The third host is down, and the second cannot copy round 1 while the first one's file is hidden."""
+    cluster_file, hidden_path = tmp_path / "night" / "cluster.toml", tmp_path / "hidden"
+    save_model(model_path := tmp_path / "model.safetensors", TENSORS)
+    with reserve_port_range() as first_port, contextlib.ExitStack() as stack:
+        arguments = [f"--servers={site}={host}" for site, host in zip("abc", SERVER_HOSTS, strict=True)]
+        arguments += ["--workers=a=gpu", "--first-port", first_port, "--initial-model", model_path]
+        run_pullpush("init", cluster_file, *arguments, "--rounds=9", "--local-steps=1", "--set=run.snapshot_interval=2")
+        configs = [Config.load(cluster_file.with_name("bundles") / host / "cluster.toml") for host in SERVER_HOSTS]
+        servers = [stack.enter_context(start_pullpush("server", config.path)) for config in configs]
+        with ArrayWorker(TENSORS, cluster_file, index=0) as worker:
+            for _ in range(4):
+                worker.begin_round()
+                worker.finish_round(1, 0.1)
+        client = stack.enter_context(Client(cluster_file))
+        wait_until(lambda: all(status and status.head_round == 4 for status in client.get_replica_statuses().values()))
+        assert [stop_host(config, None) for config in configs[1:]] == [["server"]] * 2
+        stores = [Store(config.get_data_directory(f"replica-{index}")) for index, config in enumerate(configs)]
+        source_path, copy_path, _ = (next(store.rounds_directory.glob("00000001.*.aggregate")) for store in stores)
+        copy_path.unlink()
+        source_path.rename(hidden_path)
+        stack.enter_context(start_pullpush("server", configs[1].path))
+        wait_until(lambda: (status := client.get_replica_statuses()["replica-1"]) and status.missing_rounds)
+        with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="only reachable copy of round 1 "):
+            patch.setattr(last_copies, "COPY_TIMEOUT_SECONDS", 0)
+            stop_host(configs[0], None)
+        assert servers[0].poll() is None
+        monkeypatch.setattr(last_copies, "log_event", lambda _: hidden_path.rename(source_path))
+        assert stop_host(configs[0], None) == ["server"] and copy_path.read_bytes() == source_path.read_bytes()
+        assert "Stopped: server" in run_pullpush("stop", configs[1].path).stdout  # No other host answers.
 
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="LOSS-1250: no process takes part in erasing a disk")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from pullpush.protocol.retention import Retention
 from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds, read_round_copies
 from pullpush.server.replica import repair
 from pullpush.server.replica.chain import Chain
+from pullpush.server.replica.missing_rounds import MissingRounds
 from pullpush.server.replica.service import Replica
 from pullpush.storage.model_state import Slicing
 from pullpush.storage.retention import apply_retention
@@ -78,6 +80,20 @@ def test_replica_reaches_the_head_without_earlier_payloads_and_copies_them_after
     asyncio.run(catch_up())
     for path in STORED_RUN.glob("rounds/*.*.*"):
         assert (store.rounds_directory / path.name).read_bytes() == path.read_bytes()
+
+
+def test_rounds_that_only_one_peer_holds_are_copied_first():
+    """LOSS-1250. The third replica is found to lack rounds 1 and 2 during the copy of round 5."""
+    missing, copied_rounds = MissingRounds(range(6)), []
+    held = {"a": HeldRounds(9, set(range(6))), "b": HeldRounds(9, set()), "c": HeldRounds(9, {1, 2})}
+
+    async def repair_round(slicing, round_number):
+        copied_rounds.append(round_number)
+        missing.single_copy_rounds = RoundCopies(held, ReplicaSets.from_names(held)).find_single_copy_rounds()
+
+    slicing = SimpleNamespace(indices=[0], get_aggregate_size=lambda index: 2**30)
+    asyncio.run(missing.copy_rounds(SimpleNamespace(repair_round=repair_round), slicing))
+    assert copied_rounds == [5, 2, 1, 4, 3, 0]
 
 
 def test_replica_on_another_history_skips_nothing(tmp_path, prefer_skip):

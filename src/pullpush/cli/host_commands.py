@@ -203,11 +203,21 @@ def auditor(cluster_file: ClusterFilePath, command: Command, host: Host = None) 
     run_auditors(Config.load(cluster_file), host, command)
 
 
-def stop(cluster_file: ClusterFilePath, host: Host = None, as_json: AsJson = False) -> None:
-    """Stop this host's `server`, `workers` and `auditor`, and wait until they have exited. Their data stays."""
+def stop(
+    cluster_file: ClusterFilePath,
+    host: Host = None,
+    allow_missing_rounds: Annotated[
+        bool, typer.Option("--allow-missing-rounds", help="Stop although only this host has a round.")
+    ] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Stop this host's `server`, `workers` and `auditor`, and wait until they have exited. Their data stays.
+
+    While another replica is copying a round that only this host has, it waits up to 60 s, and then stops nothing.
+    """
     from pullpush.launcher.deploy.host import stop_host
 
-    names = stop_host(Config.load(cluster_file), host)
+    names = stop_host(Config.load(cluster_file), host, allow_missing_rounds=allow_missing_rounds)
     text = f"Stopped: {', '.join(names)}" if names else f"Nothing runs here for {cluster_file}"
     print_result(as_json, {"stopped": names}, text)
 

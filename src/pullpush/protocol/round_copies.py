@@ -94,6 +94,16 @@ class RoundCopies:
         """Returns the rounds that no answering replica holds."""
         return {number for number, names in self._holders.items() if not names}
 
+    def find_single_copy_rounds(self) -> set[int]:
+        """Returns the rounds that exactly one answering replica holds."""
+        return {number for number, names in self._holders.items() if len(names) == 1}
+
+    def find_exclusive_rounds(self, names: Set[str]) -> set[int]:
+        """Returns the rounds that only the replicas `names` hold, if another one answers and can copy them."""
+        if not self.held.keys() - names - set(self._diverged_names):
+            return set()
+        return {number for number, holders in self._holders.items() if holders and holders <= names}
+
     def find_lost_rounds(self) -> set[int]:
         """Returns the rounds that no replica holds, which is known only if all have answered."""
         return self.find_unavailable_rounds() if self._replica_sets.names <= self.held.keys() else set()

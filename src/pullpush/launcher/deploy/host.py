@@ -1,5 +1,6 @@
 """Runs the servers or the workers that a cluster file assigns to one host."""
 
+import asyncio
 import contextlib
 import errno
 import os
@@ -22,12 +23,13 @@ from pullpush.launcher.deploy.bundles import (
     list_worker_credentials,
 )
 from pullpush.launcher.deploy.host_workers import HostWorkers
+from pullpush.launcher.deploy.last_copies import wait_for_other_copies
 from pullpush.launcher.deploy.leader_probe import CoordinatorLink
 from pullpush.launcher.deploy.lock_references import list_lock_references, publish_lock_reference
 from pullpush.launcher.deploy.worker_watch import WorkerWatch
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.host_reporter import HostReporter
-from pullpush.launcher.locks import hold_lock, stop_lock_holder
+from pullpush.launcher.locks import hold_lock, is_lock_held, stop_lock_holder
 from pullpush.launcher.processes import ManagedProcess, stop_processes
 from pullpush.launcher.script_monitor import DEFAULT_POLICY, ScriptPolicy
 from pullpush.launcher.supervisor import Supervisor
@@ -129,8 +131,11 @@ def run_auditors(config: Config, host: str | None, command: Sequence[str]) -> No
         running.supervisor.run()
 
 
-def stop_host(config: Config, host: str | None) -> list[str]:
-    """Stops the host's `workers`, `auditor` and `server` commands, and returns the names of the stopped commands."""
+def stop_host(config: Config, host: str | None, *, allow_missing_rounds: bool = False) -> list[str]:
+    """Stops the host's `workers`, `auditor` and `server` commands, and returns the names of the stopped commands.
+
+    Without `allow_missing_rounds`, it stops none while another replica has yet to copy a round that only this host has.
+    """
     references = list_lock_references(config)
     former_hosts = {reference.host for reference in references} - {bundle.host for bundle in list_bundles(config)}
     hosts = former_hosts & {host} if host else former_hosts
@@ -146,6 +151,10 @@ def stop_host(config: Config, host: str | None) -> list[str]:
         locks += [(name, _get_lock_path(directory.resolve(), selected, name)) for selected in hosts]
     # Workers stop first. Each lock is tried once, since a service manager may start its command again.
     locks = sorted(set(locks), reverse=True)
+    is_serving = any(name == "server" and os.path.exists(path) and is_lock_held(path) for name, path in locks)
+    if is_serving and not allow_missing_rounds:
+        with contextlib.suppress(ConfigError):  # Servers must stop with damaged credentials too.
+            asyncio.run(wait_for_other_copies(config, hosts))
     return [name for name, path in locks if os.path.exists(path) and stop_lock_holder(path)]
 
 

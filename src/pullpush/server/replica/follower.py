@@ -11,6 +11,7 @@ from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.protocol.roster import Revocation
+from pullpush.protocol.round_copies import RoundCopies
 from pullpush.protocol.server_list import ServerList
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.peer_discovery import exchange_server_lists
@@ -75,6 +76,8 @@ class Follower:
         if logged and logged.generation in view.overtaken_generations and not view.list_absent():
             await self._state.drop_overtaken_resumption(view)  # `logged` is obsolete once every replica has dropped it.
         view.check_history(logged)
+        if chain.missing.rounds:
+            chain.missing.single_copy_rounds = RoundCopies.from_view(view, chain.head_round).find_single_copy_rounds()
         await self._readiness.apply_decisions(view, logged_revoked)
         await self._copy_register(view)
         await self._reach_record(view.newest_head, view)

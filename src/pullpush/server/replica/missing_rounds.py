@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Set
 
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.protocol.round_copies import describe_rounds, list_ranges
@@ -22,6 +22,8 @@ class MissingRounds:
 
     def __init__(self, rounds: Iterable[int] = ()) -> None:
         self.rounds = set(rounds)
+        self.single_copy_rounds: Set[int] = frozenset()
+        """The rounds that only one answering peer holds, which the loss of its disk may destroy."""
         self._ranges: tuple[tuple[int, int], ...] | None = None
         self._error: tuple[int, str] | None = None
 
@@ -51,11 +53,8 @@ class MissingRounds:
     async def copy_rounds(
         self, source: RepairingSource, slicing: Slicing, wait_for_head: Callable[[], Awaitable[object]] | None = None
     ) -> None:
-        """Tries to copy each missing round once, awaiting `wait_for_head` before each.
-
-        The newest rounds go first, since a missing record is checked against its child.
-        """
-        remaining = iter(sorted(self.rounds, reverse=True))
+        """Tries to copy each missing round once, awaiting `wait_for_head` before each."""
+        remaining = self._iterate_rounds()
 
         async def copy_remaining() -> None:
             for round_number in remaining:
@@ -66,6 +65,20 @@ class MissingRounds:
         aggregate_size = sum(map(slicing.get_aggregate_size, slicing.indices))
         task_count = min(max(_WINDOW_BYTES // aggregate_size, 1), _MAX_TASK_COUNT)
         await gather_all(copy_remaining() for _ in range(task_count))
+
+    def _iterate_rounds(self) -> Iterator[int]:
+        """Yields each missing round once, and the current `single_copy_rounds` before the others.
+
+        Within both groups the newest go first, since a missing record is checked against its child.
+        """
+        yielded: set[int] = set()
+        while remaining := self.rounds - yielded:
+            preferred = self.single_copy_rounds
+            for round_number in sorted(remaining, key=lambda number: (number in preferred, number), reverse=True):
+                yielded.add(round_number)
+                yield round_number
+                if self.single_copy_rounds is not preferred:
+                    break
 
     async def _copy_round(self, source: RepairingSource, slicing: Slicing, round_number: int) -> None:
         try:
