@@ -1,8 +1,10 @@
-"""Servers whose event loop stops in every attempt of one round."""
+"""Servers whose event loop stops in every attempt of one round, and the leases after that."""
 
+import logging
 import time
 
 from pullpush.server.aggregator.service import Aggregator
+from pullpush.server.commit_log import lease_backoff
 from pullpush.server.commit_log.interface import LEASE_SECONDS
 from pullpush.server.coordinator import leader
 
@@ -30,3 +32,20 @@ def stall_aggregators_in_round_2(_):
         return await handle_reduce(aggregator, link, plan, *arguments)
 
     Aggregator._handle_reduce = reduce_after_stall
+
+
+def begin_after_an_overload(_):
+    """For `defects`: each coordinator starts with the longest lease, which time does not shorten."""
+    initialize, lower_factor = lease_backoff.LeaseBackoff.__init__, lease_backoff.LeaseBackoff.lower_factor
+
+    def initialize_with_backoff(backoff):
+        initialize(backoff)
+        backoff.raise_factor(lease_backoff.MAX_FACTOR)
+
+    def lower_and_log(backoff, factor):
+        lower_factor(backoff, factor)
+        logging.getLogger("pullpush").warning("is shortened: %s", backoff.factor < lease_backoff.MAX_FACTOR)
+
+    lease_backoff.HALVING_SECONDS = 1e6
+    lease_backoff.LeaseBackoff.__init__ = initialize_with_backoff
+    lease_backoff.LeaseBackoff.lower_factor = lower_and_log

@@ -23,6 +23,7 @@ from pullpush.protocol.messages import AggregatorOrder, AggregatorReport, Announ
 from pullpush.protocol.records import Commit
 from pullpush.server.aggregator.leader_link import MAX_BATCH_BYTES
 from pullpush.server.aggregator.uploads import HeldSlice
+from pullpush.server.commit_log.lease_backoff import LeaseBackoff
 from pullpush.server.coordinator import aggregator_links
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
@@ -150,7 +151,7 @@ def test_new_leader_waits_for_a_holder_whose_link_is_open_and_logs_a_link_that_e
         leader = config.get_servers("coordinator")[0]
         service = SimpleNamespace(transport=transport, name=leader.name, spec=leader)
         run_state = SimpleNamespace(slicing=create_slicing(), head=SimpleNamespace(round=0))
-        log = SimpleNamespace(lease_backoff=SimpleNamespace(factor=1))
+        log = SimpleNamespace(lease_backoff=LeaseBackoff())
         term = SimpleNamespace(config=config, service=service, run=run_state, membership=None, log=log)
         links = aggregator_links.AggregatorLinks(term, lambda: ANNOUNCEMENT, lambda *_: None, lambda: None)
 

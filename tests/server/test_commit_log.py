@@ -19,6 +19,7 @@ from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.records import Commit, Record, SealedContribution
 from pullpush.server.commit_log import etcd as etcd_log
+from pullpush.server.commit_log import interface
 from pullpush.server.commit_log import sqlite as sqlite_log
 from pullpush.server.commit_log.etcd_keys import HEAD_KEY, encode_base64
 from pullpush.server.commit_log.interface import encode_head
@@ -117,6 +118,32 @@ def test_suspicion_from_before_an_election_deposes_nobody(etcd_cluster):
             assert await second.acquire_leadership("second", {"first"})
 
     asyncio.run(campaign())
+
+
+def test_leader_that_answers_probes_keeps_a_lease_whose_renewal_is_late(etcd_cluster, monkeypatch):
+    monkeypatch.setattr(etcd_log, "compute_lease_seconds", lambda config, name: 1)
+    monkeypatch.setattr(sqlite_log, "LEASE_SECONDS", 1)
+    for module in (etcd_log, interface):
+        monkeypatch.setattr(module, "RESPONSIVE_LEASE_FACTOR", 1000)
+
+    async def check_takeover(first, second):
+        epoch = await first.acquire_leadership("first", set())
+        second.responsive_names = {"first"}
+        await asyncio.sleep(2.6)  # etcd's shortest lease has 2 s, and is checked every 0.5 s.
+        assert await second.acquire_leadership("second", set()) is None and await first.is_leading(epoch)
+        second.responsive_names = set()
+        async with asyncio.timeout(60):  # An election in etcd renews every lease.
+            while await second.acquire_leadership("second", set()) is None:
+                await asyncio.sleep(0.1)
+
+    async def check_logs():
+        path = etcd_cluster.config.resolve_path("other.sqlite")
+        async with open_etcd_log(etcd_cluster.config) as first, open_etcd_log(etcd_cluster.config) as second:
+            await asyncio.gather(
+                check_takeover(first, second), check_takeover(sqlite_log.SqliteLog(path), sqlite_log.SqliteLog(path))
+            )
+
+    asyncio.run(check_logs())
 
 
 def test_long_lease_of_an_overload_ends_early_once_the_backoff_has_decayed(etcd_cluster, monkeypatch):

@@ -130,7 +130,8 @@ SUBSCRIBERS = MessageRoute[None, set[int]]("subscribers", _COORDINATOR)
 SET_FINDINGS = MessageRoute[ServerFindings, bool]("set-findings", _COORDINATOR)
 """Tells a standby which servers are slow or cut."""
 RAISE_LEASE_FACTOR = MessageRoute[int, bool]("raise-lease-factor", _COORDINATOR)
-"""Tells a coordinator the sender's `LeaseBackoff.factor`."""
+LOWER_LEASE_FACTOR = MessageRoute[int, bool]("lower-lease-factor", _COORDINATOR)
+"""Both tell a coordinator the sender's `LeaseBackoff.factor`."""
 POLL_AUDIT = MessageRoute[AuditorPoll, AuditTask | None]("poll-audit", _AUDITOR)
 REPORT_AUDIT = MessageRoute[AuditReport, bool]("report-audit", _AUDITOR)
 PARDON = MessageRoute[set[int], bool]("pardon", _OPERATOR)

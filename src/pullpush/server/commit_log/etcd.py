@@ -32,6 +32,7 @@ from pullpush.server.commit_log.etcd_keys import (
 )
 from pullpush.server.commit_log.interface import (
     LEASE_SECONDS,
+    RESPONSIVE_LEASE_FACTOR,
     CommitLog,
     DeposedError,
     compute_lease_seconds,
@@ -102,12 +103,12 @@ class EtcdLog(CommitLog):
         self._damaged_name = ""
         self._lease_id = ""
         self._leader_value = ""
+        """The value of the leader key at the last campaign."""
         self._leader_lease_id = ""
         self._leader_seen_at = -math.inf
         """When this process first read the leader key with `_leader_lease_id`."""
-        """The value of the leader key at the last campaign."""
         self._shortest_lease_id = ""
-        """The last lease of another coordinator that had no backoff, so that its expiry needs no polling."""
+        """The last lease of another coordinator that had no backoff. It needs no polling while its holder answers."""
 
     async def _post_to_member(
         self, member: ServerSpec, path: str, body: dict[str, Any], check_reply: _ReplyCheck | None = None
@@ -227,23 +228,24 @@ class EtcdLog(CommitLog):
         await super().register_id(epoch, log_id)
 
     async def _is_overdue(self, entry: dict[str, str]) -> bool:
-        """Returns whether the lease of the leader key `entry` would have expired if it had the current backoff.
+        """Returns whether the lease of the leader key `entry` has gone unrenewed for its current length.
 
-        etcd cannot shorten a lease, so a term that began in an overload keeps a long one.
+        etcd cannot shorten a lease, so it has the length for a responsive leader, with the backoff of the term's start.
         """
-        if entry["lease"] == self._shortest_lease_id:
+        leader = b64decode(entry["value"]).decode()
+        if entry["lease"] == self._shortest_lease_id and leader in self.responsive_names:
             return False
         reply = await self._post("lease/timetolive", {"ID": entry["lease"]})
         granted_seconds, remaining_seconds = int(reply.get("grantedTTL", 0)), int(reply.get("TTL", 0))
-        shortest_seconds = compute_lease_seconds(self._transport.config, b64decode(entry["value"]).decode())
-        if granted_seconds <= shortest_seconds:
+        shortest_seconds = compute_lease_seconds(self._transport.config, leader)
+        if granted_seconds <= RESPONSIVE_LEASE_FACTOR * shortest_seconds:
             self._shortest_lease_id = entry["lease"]
         # etcd rounds the remaining time down to whole seconds.
-        return granted_seconds - (remaining_seconds + 1) >= self.lease_backoff.factor * shortest_seconds
+        return granted_seconds - (remaining_seconds + 1) >= self._compute_expiry_factor(leader) * shortest_seconds
 
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
         lease_seconds = self.lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
-        grant_lease = functools.partial(self._post, "lease/grant", {"TTL": lease_seconds})
+        grant_lease = functools.partial(self._post, "lease/grant", {"TTL": RESPONSIVE_LEASE_FACTOR * lease_seconds})
         calls: list[Any] = [self._select_cluster()]
         if self._leader_value in map(encode_base64, lost):  # Saves a takeover one round trip.
             calls.append(grant_lease())

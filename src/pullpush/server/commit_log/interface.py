@@ -17,6 +17,8 @@ from pullpush.protocol.roster import Dismissal, Revocation
 from pullpush.server.commit_log.lease_backoff import LeaseBackoff
 
 LEASE_SECONDS = 2
+RESPONSIVE_LEASE_FACTOR = 3
+"""The factor on the lease of a leader that answers a standby's probes, since a slow log delays only its renewals."""
 _LEASE_SECONDS_PER_WORKER = 0.025
 """Lease time for each worker per core of the leader's host. An announcement wakes all workers, and the leader may get
 the core only after them.
@@ -101,11 +103,17 @@ class CommitLog(ABC):
     """The newest id that the replicas have reported. `acquire_leadership` skips the clusters that it supersedes."""
     probed_at: Mapping[str, float] = {}
     """When the probe began on which each opinion in `lost` rests. One from before an election says nothing about it."""
+    responsive_names: Set[str] = frozenset()
+    """The other coordinators that answer this one's probes, and can lead."""
     registered_id = NO_LOG_ID
     """The log's own id, as of `acquire_leadership` or `register_id`."""
 
     def __init__(self) -> None:
         self.lease_backoff = LeaseBackoff()
+
+    def _compute_expiry_factor(self, leader: str | None) -> int:
+        """Returns the factor on the time after which an unrenewed lease of `leader` may be taken over."""
+        return self.lease_backoff.factor * (RESPONSIVE_LEASE_FACTOR if leader in self.responsive_names else 1)
 
     async def read_witness_head(self, log_id: LogId) -> Record | None:
         """Returns the newest head on a majority of the listed etcd members, or None unless they have `log_id`."""

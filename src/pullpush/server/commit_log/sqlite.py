@@ -152,7 +152,8 @@ class SqliteLog(CommitLog):
         (leader, epoch, renewed_at, _, _), _ = await self._run_query(_read_row)
         now = time.monotonic()
         # abs() also expires a lease from before a reboot, when the monotonic clock was ahead.
-        if leader not in (None, name, *lost) and abs(now - renewed_at) <= self.lease_backoff.factor * LEASE_SECONDS:
+        is_expired = abs(now - renewed_at) > self._compute_expiry_factor(leader) * LEASE_SECONDS
+        if leader not in (None, name, *lost) and not is_expired:
             return None
         _, is_acquired = await self._execute_statement(
             "UPDATE log SET leader = ?, epoch = epoch + 1, renewed_at = ? WHERE epoch = ?", name, now, epoch

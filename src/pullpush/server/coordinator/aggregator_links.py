@@ -226,7 +226,9 @@ class AggregatorLinks:
     async def _receive_reports(self, name: str, socket: FragmentedSocket) -> str:
         idle_seconds = self._compute_idle_timeout(name)
         while True:
+            started_at = time.monotonic()
             message = await socket.receive_message(self._compute_backoff_factor(name) * idle_seconds)
+            self._term.log.lease_backoff.add_delay(time.monotonic() - started_at, idle_seconds)
             report = msgspec.msgpack.decode(message, type=AggregatorReport)
             if report.placement:
                 self._first_placements.setdefault(name, report.placement)

@@ -53,6 +53,7 @@ class Eligibility:
         service.add_message_route(routes.SUBSCRIBERS, self._handle_subscribers)
         service.add_message_route(routes.SET_FINDINGS, self._handle_set_findings)
         service.add_message_route(routes.RAISE_LEASE_FACTOR, self._handle_raise_lease_factor)
+        service.add_message_route(routes.LOWER_LEASE_FACTOR, self._handle_lower_lease_factor)
 
     async def run(self) -> None:
         """Runs the checks of the peers, of this process's address and of its workers. Never returns."""
@@ -81,14 +82,22 @@ class Eligibility:
 
     def double_lease(self) -> None:
         """Doubles the lease on every coordinator, since this one lost it while alive and before its first commit."""
-        backoff, transport = self._log.lease_backoff, self._service.transport
+        backoff = self._log.lease_backoff
         backoff.raise_factor(2 * backoff.factor)
         _logger.warning("no round was committed before the lease expired; its factor is now %d", backoff.factor)
+        self._send_lease_factor(routes.RAISE_LEASE_FACTOR)
+
+    def shorten_lease(self) -> None:
+        """Shortens the lease on every coordinator as far as the delays of the round that has committed allow."""
+        if self._log.lease_backoff.end_round():
+            _logger.info("the lease's factor is now %d", self._log.lease_backoff.factor)
+            self._send_lease_factor(routes.LOWER_LEASE_FACTOR)
+
+    def _send_lease_factor(self, route: routes.MessageRoute[int, bool]) -> None:
+        transport, factor = self._service.transport, self._log.lease_backoff.factor
         for peer in transport.config.get_servers("coordinator"):
             if peer.name != self._service.name:
-                start_task(
-                    transport.call(peer.name, routes.RAISE_LEASE_FACTOR, backoff.factor, idle_seconds=HALVING_SECONDS)
-                )
+                start_task(transport.call(peer.name, route, factor, idle_seconds=HALVING_SECONDS))
 
     def _find_yield_reason(self) -> str | None:
         config, view = self._service.config, self._get_view()
@@ -107,6 +116,10 @@ class Eligibility:
 
     async def _handle_raise_lease_factor(self, call: Call, factor: int) -> bool:
         self._log.lease_backoff.raise_factor(factor)
+        return True
+
+    async def _handle_lower_lease_factor(self, call: Call, factor: int) -> bool:
+        self._log.lease_backoff.lower_factor(factor)
         return True
 
     async def _handle_suspects(self, call: Call, _: None) -> set[str]:

@@ -58,8 +58,13 @@ class PeerWatch:
 
         With `must_answer`, it must answer probes too.
         """
-        names = set(self._list_peers()) - self._list_ineligible_peers()
-        return bool(names & self._peer_suspects.keys() if must_answer else names)
+        if must_answer:
+            return bool(self.list_responsive_peers())
+        return bool(set(self._list_peers()) - self._list_ineligible_peers())
+
+    def list_responsive_peers(self) -> set[str]:
+        """Returns the peers that have answered their last probe, and have not declared themselves ineligible."""
+        return {name for name in self._list_peers() if name in self._peer_suspects} - self._list_ineligible_peers()
 
     def _list_ineligible_peers(self) -> set[str]:
         return {name for name in self._list_peers() if name in self._peer_suspects.get(name, ())}
@@ -101,7 +106,8 @@ class PeerWatch:
 
     async def _probe_peer(self, name: str) -> None:
         while True:
-            lease_seconds = self._lease_backoff.factor * compute_lease_seconds(self._transport.config, name)
+            shortest_seconds = compute_lease_seconds(self._transport.config, name)
+            lease_seconds = self._lease_backoff.factor * shortest_seconds
             known_suspects, started_at = self.suspects | {name}, time.monotonic()
             try:
                 async with asyncio.timeout(lease_seconds):
@@ -110,6 +116,7 @@ class PeerWatch:
                         self._raise_at_host_loss(name),
                         self._detect_frozen_host(name, lease_seconds),
                     )
+                self._lease_backoff.add_delay(time.monotonic() - started_at, shortest_seconds)
                 self.lost_hosts.pop(name, None)
                 self.silent_aggregators.pop(name, None)
                 self.suspects.discard(name)

@@ -20,7 +20,7 @@ from pullpush.protocol.records import AttemptId, Manifest
 from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
-from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
+from pullpush.server.commit_log.interface import LEASE_SECONDS, RESPONSIVE_LEASE_FACTOR, DeposedError
 from pullpush.server.coordinator.audits.requests import serve_audits
 from pullpush.server.coordinator.eligibility import Eligibility
 from pullpush.server.coordinator.failure import recover_failure
@@ -45,7 +45,7 @@ from pullpush.transport.service import Call, Service
 
 CAMPAIGN_SECONDS = 0.2
 RENEWAL_SECONDS = LEASE_SECONDS / 5
-MAX_UNRENEWED_SECONDS = 3 * LEASE_SECONDS
+MAX_UNRENEWED_SECONDS = RESPONSIVE_LEASE_FACTOR * LEASE_SECONDS
 """A leader cut off from the log steps down after this long. Safety never depends on it: the log fences commits."""
 _AUDITOR_CHECK_COUNT = 30
 
@@ -136,6 +136,7 @@ class Coordinator(Service):
                 self._eligibility.check_eligibility(is_elected=False)
                 self._log.newest_id = self._replica_view.log_id
                 self._log.probed_at = dict(watch.probed_at)
+                self._log.responsive_names = watch.list_responsive_peers()
                 epoch = await self._log.acquire_leadership(self.name, lost := watch.get_lost())
                 self._problem = "standby"
                 if epoch is not None:
@@ -155,14 +156,18 @@ class Coordinator(Service):
             await watch.changed.wait_until(lambda: watch.get_lost() - lost, CAMPAIGN_SECONDS)  # noqa: B023
 
     async def _renew_lease(self, epoch: int) -> None:
-        renewed_at = time.monotonic()
+        renewed_at, measured_round = time.monotonic(), 0
         while True:
             self._eligibility.check_eligibility(is_elected=True)
+            if self._leader and self._leader.term.run.head.round > max(measured_round, self._inherited_round):
+                measured_round = self._leader.term.run.head.round
+                self._eligibility.shorten_lease()
             try:
                 if not await self._log.renew_leadership(epoch):
                     if not (self._leader and self._leader.term.run.head.round > self._inherited_round):
                         self._eligibility.double_lease()
                     raise DeposedError(f"the lease of epoch {epoch} expired")
+                self._log.lease_backoff.add_delay(time.monotonic() - renewed_at, MAX_UNRENEWED_SECONDS)
                 renewed_at = time.monotonic()
             except UnavailableError:
                 if time.monotonic() > renewed_at + self._log.lease_backoff.factor * MAX_UNRENEWED_SECONDS:
