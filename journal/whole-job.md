@@ -196,3 +196,10 @@ The simulator gives 89.66 for the fault-free run, and 89.78 for synchronization.
 | Attack and faults | 1.12 | 0.07 | 0.19 | 0.19 | 0.67; 1.65 |
 
 The mean update had 88 and 86 steps, and 133 and 647 updates were refused as late. The fewest contributors were 193 and 168, with Q = 142. No fault took the quorum or the storage majority away, so these runs did not make training pause; the fault suite does.
+
+## With unequal sites, after the speed work
+
+### The question for separate machines
+
+Since that pair of runs, the leader, the aggregators' links, the deadlines, the audits' picks and the outer step have changed. Do 256 real workers in four unequal sites still keep all six promises for 1,500 rounds, and is any honest worker punished in more than 10,000 real audits while hosts, links and auditors fail?
+One machine cannot say, for the reasons above. The smallest fleet is the same, 120 cores for each run.
