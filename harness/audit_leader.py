@@ -34,9 +34,14 @@ class SimulatedLeader:
         self.roster = Roster(listed_hosts=tuple(f"worker-{index}" for index in range(len(sites))), auditors=auditors)
         self.get_state_seconds = get_state_seconds
         self.mismatching_workers = set()
+        self.unreplayable_workers = set()
         self.stopped_auditors = set()
         self.replay_seconds = 1.5
         self.environment = {}
+        self.environments = {}
+        """By worker index or auditor name: the exceptions from `environment`."""
+        self.disconnected_workers = set()
+        """No auditor picks their rounds."""
         self.now = 0.0
         self.events = []
         self.weightless_rounds = defaultdict(list)
@@ -45,11 +50,14 @@ class SimulatedLeader:
         self._tasks = {spec.name: {} for spec in auditors}
         """By auditor and audit id: the task, its start, and the duration of its transfer."""
         self.stored_history = AuditHistory(self.fleet.state)
+        self.dispatcher = None
         self.start_term()
 
     def start_term(self, findings=()):
         """Continues from the stored history, as a new leader does."""
+        environments = self.dispatcher.pool.environments if self.dispatcher else {}
         self.dispatcher = AuditDispatcher(self.stored_history, self.fleet.secret, findings)
+        self.dispatcher.pool.environments = environments
         history = self.dispatcher.history
         self.dispatcher.pool.set_fleet(self.roster.auditors, self.sites, history, byzantine_count=self.byzantine_count)
 
@@ -68,7 +76,7 @@ class SimulatedLeader:
                 batch_count=1,
                 is_reset=bool(must_reset[worker]),
                 rate_sums=b"",
-                environment_hash=compute_environment_hash(self.environment),
+                environment_hash=compute_environment_hash(self.environments.get(worker, self.environment)),
             )
             for worker in workers
         }
@@ -89,7 +97,7 @@ class SimulatedLeader:
         }
         history = AuditHistory(self.weighed.state, dispatcher.history.ledger).add_contributions(contributions)
         self.stored_history = history
-        dispatcher.adopt_history(history, set(workers))
+        dispatcher.adopt_history(history, set(workers), set(workers) - self.disconnected_workers)
         dispatcher.pool.set_fleet(self.roster.auditors, self.sites, history, byzantine_count=self.byzantine_count)
 
     def run_auditors(self):
@@ -104,6 +112,7 @@ class SimulatedLeader:
 
     def _run_auditor(self, name):
         dispatcher, tasks, awaited_ids, transfer_seconds = self.dispatcher, self._tasks[name], [], {}
+        environment = self.environments.get(name, self.environment)
         for audit_id, (task, started_at, state_seconds) in list(tasks.items()):
             seconds = self.now - started_at
             if state_seconds == np.inf:  # The worker keeps trying.
@@ -113,15 +122,15 @@ class SimulatedLeader:
             if seconds >= (STATE_TIMEOUT_SECONDS if is_timeout else state_seconds + self.replay_seconds):
                 del tasks[audit_id]
                 if audit_id in dispatcher.pool.assigned:
-                    report = self._create_report(task, state_seconds, is_timeout)
+                    report = self._create_report(task, environment, state_seconds, is_timeout)
                     dispatcher.add_report(name, report, self.now, is_paused=False)
             elif STALL_SECONDS <= seconds < state_seconds:
                 awaited_ids.append(audit_id)
             elif 0 < state_seconds <= seconds:
                 transfer_seconds[audit_id] = state_seconds
         poll = AuditorPoll(
-            incarnation=compute_environment_hash(self.environment),
-            environment=self.environment,
+            incarnation=compute_environment_hash(environment),
+            environment=environment,
             running_audit_ids=tuple(tasks),
             awaited_audit_ids=tuple(awaited_ids),
             transfer_seconds=transfer_seconds,
@@ -130,7 +139,7 @@ class SimulatedLeader:
         self.events += dispatcher.apply_results(self.now)
         if len(tasks) - len(awaited_ids) >= 2:
             return
-        is_admitted = np.ones(len(self.sites), bool)
+        is_admitted = ~np.isin(range(len(self.sites)), list(self.disconnected_workers))
         if task := dispatcher.assign_task(name, self.roster, is_admitted, self.now, is_paused=False):
             state_seconds = 0.0
             if not task.contributions[0].header.replay.is_reset:
@@ -138,10 +147,12 @@ class SimulatedLeader:
                 self.first_request_rounds.setdefault(task.worker, dispatcher.history.state.round_number)
             tasks[task.audit_id] = task, self.now, state_seconds
 
-    def _create_report(self, task, state_seconds, is_timeout):
-        own_hash = compute_environment_hash(self.environment)
+    def _create_report(self, task, environment, state_seconds, is_timeout):
+        own_hash = compute_environment_hash(environment)
         if any(contribution.header.replay.environment_hash != own_hash for contribution in task.contributions):
             return AuditReport(audit_id=task.audit_id, outcome="missing_state")
+        if task.worker in self.unreplayable_workers:
+            return AuditReport(audit_id=task.audit_id, outcome="lost")
         if is_timeout:
             return AuditReport(audit_id=task.audit_id, outcome="missing_state", is_timeout=True)
         report = AuditReport(audit_id=task.audit_id, outcome="match", state_seconds=state_seconds)

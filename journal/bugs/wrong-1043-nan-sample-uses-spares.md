@@ -6,6 +6,17 @@
 
 **Fix.** An index gets no second spare for the reason of the first, until a pardon.
 
-**What remains.** The first spare is still spent, and the shard keeps a tenth of its weight, since it resets in one round of ten. Skipping the batch would need a state that a replay can derive; that was not tried. If a spare is Byzantine in the same way as its predecessor, its shard stays unused.
+**What remained.** The first spare was still spent, and the shard kept a tenth of its weight, since it reset in one round of ten.
 
-**Test.** `test_index_gets_no_second_spare_for_the_reason_of_the_first` in `tests/server/test_audit_decisions.py`.
+**Second fix.** A diverged round is never sealed, so the worker still has the state from which it started. It now restores that state, as after any missed round, and moves its cursor on by one round's batches. A replay accepts up to one such skip for each missed round, by trying each count on the cursor's hash.
+After two skips from one state, the worker resets as before, since the state can be the cause. It also resets if the round is repeated because the quorum needs it.
+
+| Rejected | Why |
+|---|---|
+| Excuse a reset that follows a `non-finite` refusal | An attacker sends a NaN before each reset. |
+| Skip after every missed round | It changes the data order of every late worker, for no gain. |
+| Move to the position of a restart | A replay does not have the next round's commit, from which that position follows. |
+
+**Cost.** After an absence of k rounds, an attacker can choose among k + 1 positions in its shard. If a spare is Byzantine in the same way as its predecessor, its shard stays unused.
+
+**Tests.** `test_worker_skips_the_batches_of_a_diverged_round_and_does_not_reset` in `tests/auditor/test_audited_runs.py`, and `test_index_gets_no_second_spare_for_the_reason_of_the_first` in `tests/server/test_audit_decisions.py`.

@@ -15,6 +15,22 @@ Such an audit is `lost`. If the state was only needed for the replay from a clea
 
 **Cost.** None without a fault.
 
-**Open.** A replay that is killed for lack of memory, or that reaches a file which only the auditor's copy of the shard lacks, while the control run does not, still counts as a missing state. A hostile state can cause both.
-
 **Tests.** `test_disk_without_room_for_an_intermediate_state_is_not_the_workers_fault` and `test_error_that_spares_the_control_run_is_lost_unless_a_state_can_cause_it` in tests/auditor/test_hostile_input.py.
+
+## Memory and missing files
+
+A replay that was killed for lack of memory, or that reached a file which only the auditor's copy lacks, still counted as a missing state if the control run survived.
+
+| Option | Result |
+|---|---|
+| Count every such failure as the auditor's | A hostile state can cause one: Adam broadcasts two moments of the shapes [n, 1] and [1, n], and a forged position can select a missing file. |
+| A control run from the worker's data position | It covers a large batch, but not memory that another process takes and returns. |
+| Compare the peak memory with the control run's | A large batch has a larger peak too, and a failed allocation has none. |
+| **Check that the state cannot be the cause** | Chosen. |
+
+A state is *regular* if its optimizer has only numbers and dense tensors that broadcast to their parameters, and its cursor is within twice the run's length. Then a SIGKILL, a failed allocation and any OSError are the auditor's fault, and the audit is `lost`. Other states, such as Shampoo's, are judged by the control run as before.
+A state whose *values* make a model allocate more could still escape. So a worker counts as unaudited once two of its audits in a row are lost on auditors that replay others, and the run then ends as degraded.
+
+**What remains.** A wrapper that hides the signal, as torchrun does, leaves a kill to the control run.
+
+**Tests.** `test_lack_of_memory_or_of_a_file_counts_against_a_worker_only_if_its_state_is_irregular` in tests/auditor/test_hostile_input.py, and `test_worker_whose_audits_are_lost_while_others_pass_counts_as_unaudited` in tests/server/test_missing_states.py.

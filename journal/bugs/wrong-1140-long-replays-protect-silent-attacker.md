@@ -13,6 +13,13 @@ An upload is not verified until its replay. Its time is therefore scaled up to t
 
 **Cost.** An auditor runs one more audit beside a slow upload. The limit, two more than its slots, is unchanged.
 
-**What remains** (by reading). The witness that allows a retry to start comes from the ordinary picks. The last live worker of a site of more than f workers has no witness. A worker whose retry has arrived has no weight until that replay ends.
+**What remains** (by reading). The witness that allows a retry to start comes from the ordinary picks. A worker whose retry has arrived has no weight until that replay ends.
 
 **Test.** `test_first_retry_decides_although_replays_outlast_the_timeout` in `tests/server/test_missing_states.py`.
+
+## The last connected worker of a site
+
+It had no witness, so it never got a verdict. Now a state from any site will do if the worker has been sealed three times since the request, and at most f workers of its site were connected in each of those rounds. Such a worker reaches the leader, which [relays its state](wrong-1035-cut-or-slow-auditor-link.md#a-worker-that-reaches-no-auditor).
+Counting the site's *sealed* workers was rejected: a site that catches up over a saturated link has few, and the first to contribute would be blamed for the link.
+
+**Test.** `test_last_connected_worker_of_a_site_needs_no_witness_from_that_site` in the same file.

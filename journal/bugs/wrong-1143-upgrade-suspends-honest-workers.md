@@ -10,6 +10,18 @@
 
 **Cost.** The last rounds before such a restart, and the first after it, are not audited. In a fleet of two machine types, while all auditors of one type are absent, an attacker can avoid audits by claiming that type in every third round. It could already do so by claiming it in every round, but then counted as unaudited.
 
-**What remains** (by reading, without a test). A worker that is accused during the restart is retired, since nobody can repeat its replay. A worker can still be suspended if it changes its environment while an auditor of the old one is live, or if it is among the last f to return and the leader has changed again.
+## The second fix
 
-**Tests.** `test_new_environment_on_all_machines_suspends_nobody` and `test_environment_that_only_one_worker_has_claimed_is_not_obsolete` in `tests/server/test_missing_states.py`.
+The first fix left four cases: a worker that was accused during the restart was retired; one that moved while an auditor of its old environment was live was suspended; so was one that moved late, after a failover; and the attacker above.
+All came from matching an auditor with a worker's *newest* claim, and from a guess at which environments are genuine. That guess is deleted.
+
+- Each audit goes to an auditor with the environment of its own round. Of an audit that spans a change, only the last round is replayed, and it clears no suspect.
+- An audit is dropped once no *listed* auditor has its environment, which the roster stores. An absent auditor's environment is thus not obsolete.
+- An accused worker whose second replay is dropped is suspended until a later round passes, and has no failure counted.
+- One round in the environment of absent auditors makes a worker count as unaudited until one returns, like an honest worker of that type. Its other rounds are audited meanwhile.
+
+Refusing a change into such an environment was rejected: in a rolling upgrade, an honest worker would lose its index because an auditor has crashed.
+
+**Cost.** An auditor that restarts with a wrong environment, and is the only one, turns a conviction into a suspension. A new leader forgets who has claimed an absent environment before its last three rounds.
+
+**Tests.** `test_new_environment_on_all_machines_suspends_nobody` and the three tests after it in `tests/server/test_missing_states.py`.

@@ -1,5 +1,6 @@
 """Real workers, servers and auditors: a deviation is convicted, and an honest worker passes whatever happens to it."""
 
+import itertools
 import os
 import re
 import signal
@@ -13,7 +14,8 @@ import torch
 
 from harness import audited_script
 from harness.audited_runs import start_audited_run
-from pullpush import Worker
+from harness.faults.auditor_links import get_cut_path, install_link_cuts
+from pullpush import Worker, load_worker_config
 from pullpush.auditor.service import run_auditor
 
 FAULTS = {"step_seconds": 0.004, "pause_rate": 0.02, "pause_seconds": 0.5, "divergence_rate": 0.005}
@@ -79,6 +81,38 @@ def test_honest_workers_pass_under_faults(tmp_path, scenario):
         check_honest_run(run, len(run.events) + 20)
     members = [member for record in run.records for member in record.sealed]
     assert len(members) < 3 * (len(run.records) - 1), "no worker missed a round"
+
+
+def train_with_nan_batch(index):
+    """Worker 0 has a NaN in one batch of 40, and so in one round of five."""
+    model = audited_script.create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
+    batches = list(torch.randn(40, 8, 3, 6, 6, generator=torch.Generator().manual_seed(index)))
+    batches[20][: index == 0] = torch.nan
+    for images in Worker(model, optimizer).iterate(batches):
+        optimizer.zero_grad()
+        model(images).square().mean().backward()
+        optimizer.step()
+
+
+def test_worker_skips_the_batches_of_a_diverged_round_and_does_not_reset(tmp_path):
+    """WRONG-1043. An audit spans a missed round only if no reset has followed it."""
+
+    def list_sealed_rounds():
+        return [record.round for record in run.records if any(member.worker == 0 for member in record.sealed)]
+
+    def has_spanning_audit():
+        rounds = list_sealed_rounds()
+        gaps = {pair for pair in itertools.pairwise(rounds) if pair[1] > pair[0] + 1}
+        return len(gaps.intersection(event.rounds for event in run.events if event.worker == 0)) > 0
+
+    with start_audited_run(tmp_path, "sgd", worker_count=3, quorum=2) as run:
+        run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_with_nan_batch))
+        for index in range(3):
+            run.start_process(f"worker-{index}", partial(train_with_nan_batch, index))
+        run.wait_until(has_spanning_audit)
+        assert run.count_verdicts().keys() == {"passed"}, run.describe_state()
+    assert any(record.refusals.get(0) == "non-finite" for record in run.records)
 
 
 def test_warm_start_passes_after_its_calibration_round(tmp_path):
@@ -148,6 +182,30 @@ def test_restarted_worker_sends_the_states_of_its_predecessor(tmp_path):
         run.start_process("worker-0", partial(train_until_round, None))
         os.kill(auditor.pid, signal.SIGCONT)
         run.wait_until(lambda: re.search(r"worker 0, rounds \[28\]: match", run.read_log("auditor-0")))
+
+
+def train_large_model(index, is_cut=False):
+    """The state has 10 MB, which exceeds a worker's budget at the leader."""
+    if is_cut:
+        install_link_cuts(load_worker_config(), index)
+    model = torch.nn.Linear(1000, 800)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.9)
+    for batch in Worker(model, optimizer).iterate(lambda start_step: (torch.randn(2, 1000) for _ in range(9))):
+        optimizer.zero_grad()
+        model(batch).square().mean().backward()
+        optimizer.step()
+
+
+def test_worker_that_reaches_no_auditor_sends_its_states_through_the_leader(tmp_path):
+    """WRONG-1035"""
+    with start_audited_run(tmp_path, "sgd", model=torch.nn.Linear(1000, 800), local_steps=2) as run:
+        get_cut_path(run.config, 0, "auditor-0").touch()
+        run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_large_model))
+        for index in range(2):
+            run.start_process(f"worker-{index}", partial(train_large_model, index, is_cut=True))
+        run.wait_until(lambda: sum(event.worker == 0 and event.rounds[0] > 1 for event in run.events) >= 2)
+        assert run.count_verdicts().keys() == {"passed"}, run.describe_state()
+        assert not any("throttled" in path.read_text() for path in run.cluster.log_directory.glob("coordinator-*"))
 
 
 def test_no_replay_outlives_a_killed_auditor(tmp_path):

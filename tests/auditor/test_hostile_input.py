@@ -5,6 +5,7 @@ import errno
 import json
 import os
 import shutil
+import signal
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -90,7 +91,7 @@ class RecordedRound:
             return asyncio.run(self._run_audit(fork_server, cache or self, task, body))
 
     async def _run_audit(self, fork_server, cache, task, body):
-        inbox = StateInbox(max_state_size=2 * self.recording.state_size)
+        inbox = StateInbox(2 * self.recording.state_size, Mock(side_effect=UnavailableError("no leader")))
         profile = ScriptProfile.from_recording(self.recording, 0)
         record = Mock(round=0, membership=None)
         source = Mock(read_record=AsyncMock(return_value=record))
@@ -462,7 +463,7 @@ def test_disk_without_room_for_an_intermediate_state_is_not_the_workers_fault(re
     [
         ("write_message", errno.EACCES, "lost"),
         ("find_bound_violation", errno.ENOSPC, "lost"),
-        ("find_bound_violation", errno.ENOENT, "missing_state"),
+        ("find_bound_violation", errno.ENOENT, "lost"),
     ],
 )
 def test_error_that_spares_the_control_run_is_lost_unless_a_state_can_cause_it(
@@ -482,9 +483,52 @@ def test_error_that_spares_the_control_run_is_lost_unless_a_state_can_cause_it(
     assert report.outcome == outcome and os.strerror(error_number) in report.detail
 
 
+FAILURES = {
+    "kill": lambda: os.kill(os.getpid(), signal.SIGKILL),
+    "torch": lambda: torch.empty(2**60, dtype=torch.uint8),
+    "numpy": lambda: np.empty(2**60, np.uint8),
+    "file": partial(raise_os_error, errno.ENOENT),
+}
+
+
+def reshape_momentum(array):
+    structure = json.loads(array.tobytes())
+    tensor = structure[1][1][1][1][1][2][1][1][2]
+    assert tensor[0] == "tensor"
+    tensor[3:5] = [-1, 1, 1, 1, 1], [*range(5)]
+    return np.frombuffer(json.dumps(structure).encode(), np.uint8)
+
+
+@pytest.mark.parametrize(
+    ("failure", "name", "forge"),
+    [
+        *((failure, None, None) for failure in FAILURES),
+        ("kill", "optimizer.structure", reshape_momentum),
+        ("file", "data.position", lambda array: array + 2**40),
+    ],
+)
+def test_lack_of_memory_or_of_a_file_counts_against_a_worker_only_if_its_state_is_irregular(
+    recorded, failure, name, forge
+):
+    """WRONG-1110. The control run does not fail."""
+
+    def fail_with_state(index):
+        def read_state(path, from_file=CarriedState.from_file):
+            LocalRound.take_batch = lambda _: FAILURES[failure]()
+            return from_file(path)
+
+        CarriedState.from_file = read_state
+        train("sgd", {}, index)
+
+    options = recorded.forge_state(**{name: forge(recorded.state.arrays[name])}) if name else {}
+    report = recorded.audit(script=fail_with_state, **options)
+    assert report.outcome == ("missing_state" if name else "lost")
+    assert ("with the worker's state" if name else "the auditor's machine has failed") in report.detail
+
+
 def test_only_the_audited_host_can_answer(tmp_path):
     async def send_from_other_host():
-        inbox = StateInbox(max_state_size=100)
+        inbox = StateInbox(100, Mock())
         with inbox.expect_state(7, 3, HOST, tmp_path / "state") as delivery:
             with pytest.raises(RefusedError, match="expects no such state"):
                 await inbox.receive_state(create_call(b""), "worker-1")

@@ -17,7 +17,7 @@ def test_uploads_in_progress_share_the_time_and_hold_their_slots(tmp_path, monke
     monkeypatch.setattr(state_inbox, "time", SimpleNamespace(monotonic=lambda: clock.now))
 
     async def receive_slowly():
-        inbox, streams = StateInbox(max_state_size=100), [asyncio.StreamReader() for _ in range(4)]
+        inbox, streams = StateInbox(100, Mock()), [asyncio.StreamReader() for _ in range(4)]
         with contextlib.ExitStack() as stack:
             deliveries = [stack.enter_context(inbox.expect_state(i, 1, "host", tmp_path / str(i))) for i in range(4)]
             requests = (SimpleNamespace(content_length=100, content=stream) for stream in streams)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from harness.audit_fleet import AuditFleet
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 from pullpush.config import AuditorSpec
-from pullpush.protocol.audit import AuditorPoll, AuditReport, ReplayClaim
+from pullpush.protocol.audit import AuditorPoll, AuditReport, ReplayClaim, compute_environment_hash
 from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.membership import Membership
 from pullpush.server.coordinator.audits.dispatcher import AuditDispatcher
@@ -34,6 +34,7 @@ class AuditedRounds:
         fleet.state = history.state
         fleet.run_rounds(**options)
         claim = ReplayClaim(state_hash="", batch_count=1, is_reset=False, rate_sums=b"")
+        claim = replace(claim, environment_hash=compute_environment_hash({}))
         header = replace(create_header(), round=fleet.state.round_number, replay=claim)
         contribution = AuditedContribution(header=header, slice_hashes=(), gain_factor=1)
         contributions = dict.fromkeys(fleet.state.newest_evidence.workers.tolist(), contribution)

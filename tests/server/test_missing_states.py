@@ -3,7 +3,6 @@
 import random
 
 import pytest
-from msgspec.structs import replace
 
 from harness.audit_leader import SimulatedLeader
 from pullpush.auditor.state_inbox import STATE_TIMEOUT_SECONDS
@@ -130,12 +129,64 @@ def test_new_environment_on_all_machines_suspends_nobody(seed):
     assert leader.dispatcher.history.state.standings.verified_rounds.min() > 10
 
 
-def test_environment_that_only_one_worker_has_claimed_is_not_obsolete():
+@pytest.mark.parametrize("seed", range(3))
+def test_rolling_upgrade_with_failovers_suspends_nobody(seed):
+    """WRONG-1143. Each machine changes its environment at its own time."""
+    leader = SimulatedLeader(["a"] * 6, seed)
+    machines = [*range(6), "auditor-0", "auditor-1"]
+    random.Random(seed).shuffle(machines)
+    for machine in machines:
+        leader.stopped_auditors = {"auditor-0", "auditor-1"}  # Pins accumulate meanwhile.
+        leader.run_rounds(3)
+        leader.environments[machine], leader.stopped_auditors = {"threads": "2"}, set()
+        leader.start_term()
+        leader.run_rounds(6)
+    leader.run_rounds(30)
+    assert (leader.list_failures(), leader.weightless_rounds) == ([], {})
+    assert leader.dispatcher.history.state.standings.verified_rounds.min() > 72
+
+
+def test_worker_that_is_accused_during_an_upgrade_is_suspended_until_a_later_round_passes():
+    """WRONG-1143"""
     leader = SimulatedLeader(["a"] * 6, 0, auditor_count=1)
-    leader.run_rounds(10)
-    history, pool = leader.dispatcher.history, leader.dispatcher.pool
-    newest = history.ledger.contributions[0][-1]
-    header = replace(newest.header, replay=replace(newest.header.replay, environment_hash="invented"))
-    history = history.add_contributions({0: replace(newest, header=header)})
-    pool.set_fleet(leader.roster.auditors, leader.sites, history, byzantine_count=leader.byzantine_count)
-    assert pool.find_obsolete_environments(leader.now) == set()
+    leader.mismatching_workers.add(0)
+    while not leader.dispatcher.list_accused():
+        leader.run_rounds(1)
+    leader.mismatching_workers.clear()
+    leader.environment = {"threads": "2"}
+    leader.run_rounds(80)
+    assert leader.list_failures() == [(0, "repeat"), (0, "suspended")]
+    assert leader.weightless_rounds[0][-1] < leader.now - 60
+
+
+@pytest.mark.parametrize(("stopped_auditors", "verdicts"), [(set(), ["repeat", "convicted"]), ({"auditor-1"}, [])])
+def test_attacker_that_alternates_between_two_machine_types_is_convicted_or_unaudited(stopped_auditors, verdicts):
+    """WRONG-1143. With one type's auditor absent, the attacker's rounds of the other type are honest."""
+    leader = SimulatedLeader(["a"] * 6, 0)
+    leader.environments["auditor-1"] = other = {"cpu": "other"}
+    leader.run_rounds(5)
+    leader.stopped_auditors, leader.mismatching_workers = stopped_auditors, set() if stopped_auditors else {0}
+    for count in range(80):
+        leader.environments[0] = other if count % 3 == 0 else leader.environment
+        leader.run_rounds(1)
+    assert leader.list_failures() == [(0, verdict) for verdict in verdicts]
+    assert leader.list_unaudited() == [0] * len(stopped_auditors)
+    assert verdicts or leader.dispatcher.history.state.standings.verified_rounds[0] > 60
+
+
+@pytest.mark.parametrize(("connected_count", "failures"), [(1, [(0, "suspended")]), (10, [])])
+def test_last_connected_worker_of_a_site_needs_no_witness_from_that_site(connected_count, failures):
+    """WRONG-1140. No state of site a arrives. With more than f workers connected, that is the link's fault."""
+    leader = SimulatedLeader(SITES, 0, get_state_seconds=lambda _, worker: 0.1 if worker in SITE_B else None)
+    leader.disconnected_workers = set(range(connected_count, 10))
+    while not leader.list_failures() and leader.now < 200:
+        leader.run_rounds(1)
+    assert leader.list_failures() == failures
+
+
+def test_worker_whose_audits_are_lost_while_others_pass_counts_as_unaudited():
+    """WRONG-1110"""
+    leader = SimulatedLeader(["a"] * 6, 0, auditor_count=1)
+    leader.unreplayable_workers.add(0)
+    leader.run_rounds(90)
+    assert (leader.list_failures(), leader.list_unaudited()) == ([], [0])

@@ -65,7 +65,7 @@ class ReplayProcess:
             if (self._directory / name).exists():
                 return
             is_over = exit_code is not None or waited_seconds > timeout_seconds
-            if is_over and (fault := read_fault(self._directory)):
+            if is_over and (fault := read_fault(self._directory, exit_code)):
                 raise MachineFaultError(f"the auditor's machine has failed: {fault}{self._read_log_tail()}")
             if compile_seconds > _MAX_COMPILE_SECONDS:
                 raise MachineFaultError(f"the script has compiled for {compile_seconds:.0f} s{self._read_log_tail()}")

@@ -155,7 +155,8 @@ class Auditor(Service):
         assert first_record.manifest is not None and first_record.membership is not None
         first_record.manifest.check_config(self.config)
         cache = ModelCache(self._source, first_record.manifest)
-        inbox = StateInbox(2 * profile.state_size + _MAX_BYTES_PER_VALUE * cache.slicing.layout.value_count)
+        max_state_size = 2 * profile.state_size + _MAX_BYTES_PER_VALUE * cache.slicing.layout.value_count
+        inbox = StateInbox(max_state_size, lambda path: self.transport.request(self._leader_name, path))
         byte_count = inbox.max_state_size + BASE_LIMITS["received bytes"].capacity
         self.budgets.set_limits({**BASE_LIMITS, "received bytes": Limit(2 * byte_count, byte_count)})
         self.add_route(routes.STORE_STATE, lambda call: inbox.receive_state(call, self.get_host(call)))
@@ -205,8 +206,11 @@ class Auditor(Service):
         """
 
         async def call_coordinator(name: str) -> Reply:
-            self._leader_name = ""
-            reply = await self.transport.call(name, route, message, idle_seconds=_CALL_IDLE_SECONDS)
+            try:
+                reply = await self.transport.call(name, route, message, idle_seconds=_CALL_IDLE_SECONDS)
+            except TRANSIENT_ERRORS:
+                self._leader_name = "" if name == self._leader_name else self._leader_name
+                raise
             self._leader_name = name
             return reply
 

@@ -4,12 +4,16 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from pullpush.concurrency import Signal
+from aiohttp import ClientResponse, StreamReader
+
+from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, start_task
 from pullpush.errors import RefusedError, UnavailableError
+from pullpush.protocol import state_routes
 from pullpush.transport.service import Call
 
 STATE_TIMEOUT_SECONDS = 30.0
@@ -19,12 +23,21 @@ _MAX_POLL_SECONDS = 2.0
 _PROGRESS_SECONDS = 3.0
 """An upload is in progress if a byte has arrived within this time."""
 _WRITE_SIZE = 2**22
+_RELAY_DELAY_SECONDS = 1.0
+"""Most states arrive sooner, and then cost the leader no request."""
+_MAX_RELAYED_UPLOAD_COUNT = 3
+"""Limits what one audit lets a worker send to the leader."""
+
+LeaderRequest = Callable[[str], AbstractAsyncContextManager[ClientResponse]]
+"""Posts a path to the leader, and yields the response."""
 
 
 @dataclass
 class Delivery:
     """One expected state."""
 
+    key: tuple[str, ...]
+    """The arguments of its requests."""
     host: str
     path: Path
     is_done: bool = False
@@ -33,6 +46,7 @@ class Delivery:
     error: OSError | None = None
     """A failure of this machine's disk."""
     uploads: list[asyncio.Task[object]] = field(default_factory=list)
+    relay: asyncio.Task[None] | None = None
     expected_at: float = field(default_factory=time.monotonic)
     received_at: float = -math.inf
     """When the newest byte arrived."""
@@ -51,8 +65,9 @@ class StateInbox:
     Uploads that are in progress together share the link, so they share the time too.
     """
 
-    def __init__(self, max_state_size: int) -> None:
+    def __init__(self, max_state_size: int, request_leader: LeaderRequest) -> None:
         self.max_state_size = max_state_size
+        self._request_leader = request_leader
         self._deliveries: dict[tuple[str, ...], Delivery] = {}
         self._polled_at = time.monotonic()
         self._changed = Signal()
@@ -71,16 +86,17 @@ class StateInbox:
     def expect_state(self, audit_id: int, round_number: int, host: str, path: Path) -> Iterator[Delivery]:
         """Accepts one state from `host` during the block."""
         key = str(audit_id), str(round_number)
-        self._deliveries[key] = delivery = Delivery(host, path)
+        self._deliveries[key] = delivery = Delivery(key, host, path)
         try:
             yield delivery
         finally:
             del self._deliveries[key]
-            for upload in delivery.uploads:
-                upload.cancel()
+            for task in filter(None, (*delivery.uploads, delivery.relay)):
+                task.cancel()
 
     async def wait_for_answer(self, delivery: Delivery, timeout_seconds: float) -> bool:
         """Returns whether the worker has answered within `timeout_seconds`."""
+        delivery.relay = start_task(self._fetch_state(delivery))
         return await self._changed.wait_until(lambda: delivery.is_done, timeout_seconds)
 
     async def wait_for_state(self, delivery: Delivery, expected_size: int) -> str | None:
@@ -102,29 +118,44 @@ class StateInbox:
             # A reply would be sent only after the whole body, with which a worker could saturate the link.
             call.connection.abort()
             raise RefusedError("unknown-audit", "this auditor expects no such state from this host")
+        await self._store_upload(delivery, call.request.content_length or 0, call.request.content)
+        return True
+
+    async def _fetch_state(self, delivery: Delivery) -> None:
+        """Takes the uploads that the worker sends through the leader."""
+        await self._changed.wait_until(lambda: delivery.is_done, _RELAY_DELAY_SECONDS)
+        upload_count = 0
+        while not delivery.is_done and upload_count < _MAX_RELAYED_UPLOAD_COUNT:
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                async with self._request_leader(state_routes.FETCH_STATE.get_path(*delivery.key)) as response:
+                    upload_count += 1
+                    # A later upload cancels only this task.
+                    size, content = response.content_length or 0, response.content
+                    await asyncio.gather(self._store_upload(delivery, size, content), return_exceptions=True)
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def _store_upload(self, delivery: Delivery, size: int, content: StreamReader) -> None:
         if delivery.is_done:
-            return True
+            return
         for upload in delivery.uploads:
             upload.cancel()
         delivery.uploads = [task] if (task := asyncio.current_task()) else []
-        size = call.request.content_length or 0
         if size == 0:
             delivery.problem = "the worker no longer has the state"
         elif size > self.max_state_size:
             delivery.problem = f"the state has {size} bytes; the limit is {self.max_state_size}"
         else:
-            delivery.error = await _store_body(call, delivery, size)
+            delivery.error = await _store_body(content, delivery, size)
         delivery.is_done, delivery.uploads = True, []
         self._changed.notify()
-        return True
 
 
-async def _store_body(call: Call, delivery: Delivery, size: int) -> OSError | None:
+async def _store_body(content: StreamReader, delivery: Delivery, size: int) -> OSError | None:
     """Stores the body. Returns a disk error; raises a connection error, after which the worker retries."""
     for offset in range(0, size, _WRITE_SIZE):
         piece, piece_size = bytearray(), min(_WRITE_SIZE, size - offset)
         while len(piece) < piece_size:
-            if not (data := await call.request.content.read(piece_size - len(piece))):
+            if not (data := await content.read(piece_size - len(piece))):
                 raise RefusedError("truncated", "the body ended before its declared length")
             piece += data
             delivery.received_at = time.monotonic()

@@ -70,6 +70,11 @@ class Connection:
         start_task(self.transport.follow_config())
         self._subscriptions = start_task(maintain_tasks(self._list_coordinators, self._follow_coordinator))
 
+    @property
+    def leader_name(self) -> str:
+        """The coordinator that has sent `announcement`."""
+        return self._leader_name
+
     def _list_coordinators(self) -> list[str]:
         """Returns each coordinator's name and address, so that a move ends the attempt to connect to the old host."""
         return [f"{server.name} {server.address}" for server in self.transport.config.get_servers("coordinator")]

@@ -103,6 +103,24 @@ class CarriedState:
         """Returns the state without the offset and the quantization residual, as after a missed round."""
         return type(self)({name: array for name, array in self.arrays.items() if name not in _OFFSET_NAMES})
 
+    def skip_batches(self, count: int) -> Self:
+        """Returns the state whose data position is `count` batches later."""
+        if not count:
+            return self
+        position = self.arrays["data.position"]
+        values = {"position": position + count, "epoch": -1, "offset": 0}  # The position gives the epoch again.
+        return type(self)({**self.arrays, **{f"data.{name}": np.full_like(position, values[name]) for name in values}})
+
+    def find_skipped_state(self, state_hash: str, counts: Iterable[int]) -> Self | None:
+        """Returns the result of `skip_batches` with one of `counts` that has `state_hash`, or None."""
+        names = [name for name in self.arrays if name.startswith("data.")]
+        hashes = [compute_array_hash(name, array) for name, array in self.arrays.items() if name not in names]
+        for state in map(self.skip_batches, counts):
+            data_hashes = [compute_array_hash(name, state.arrays[name]) for name in names]
+            if combine_array_hashes(hashes + data_hashes) == state_hash:
+                return state
+        return None
+
     def compute_hash(self) -> str:
         """Hashes the names, dtypes, shapes and values."""
         return combine_array_hashes(compute_array_hash(name, array) for name, array in self.arrays.items())

@@ -163,7 +163,7 @@ class Leader:
         term.end_commit()
         timings = self._create_timings(attempt, record, weighed_at, prepared_at)
         if audits and next_state.history:
-            audits.commit_attempt(next_state.history)
+            audits.commit_attempt(next_state.history, collector.fleet.connected)
         self._pacer.close_round()
         self._round_seconds.append(time.monotonic() - collector.opened_at)
         collector.fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1], collector.sealed_at)

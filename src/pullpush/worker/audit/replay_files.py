@@ -2,6 +2,7 @@
 
 The auditor writes `setup` and starts the script. The script writes `ready` at its first batch, the auditor then `job`,
 and the script `result`. The file `compiling` exists during each compilation, and `fault-ERRNO` after a machine fault.
+The file `untrusted` exists while the worker's state could cause such a fault.
 """
 
 import os

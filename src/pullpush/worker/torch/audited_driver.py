@@ -12,6 +12,11 @@ from pullpush.worker.torch.claiming_driver import ClaimingDriver
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.round_driver import RoundHooks
 
+_MAX_SKIP_COUNT = 2
+"""After this many diverged rounds from one state, the next divergence resets it. The data or the state can be the
+cause, and only other data can tell.
+"""
+
 _logger = logging.getLogger(__name__)
 
 
@@ -25,6 +30,8 @@ class AuditedDriver(ClaimingDriver):
         self._environment_hash = ""
         self._state_hash: Future[str] | str = ""
         """The future of the starting state's hash, or the result of `reset_state`, whose state is not stored."""
+        self._skipped_nonces: list[str] = []
+        """The sealed nonce at each of the last rounds whose batches were skipped."""
 
     def begin_round(self) -> None:
         local_round = self._local_round
@@ -62,18 +69,24 @@ class AuditedDriver(ClaimingDriver):
     def _select_state(self, current: Round, sealed_nonce: str) -> CarriedState | None:
         """Restores and returns the state that follows the contribution `sealed_nonce`. Returns None for a reset."""
         local_round, link = self._local_round, self._link
+        has_diverged = False
         if local_round.has_begun:
             state = local_round.export_state(current, copy=False)
-            if state.resets.consensus_count or state.resets.optimizer_count:  # A part of the state was discarded.
-                return None
+            has_diverged = bool(state.resets.consensus_count or state.resets.optimizer_count)
             if link.absorbed_nonce == sealed_nonce:
                 violation = find_bound_violation(state, self._array_worker.algorithm, current.spread, is_own=True)
-                return None if violation else state
+                return None if has_diverged or violation else state
         elif not link.store.register_restart(sealed_nonce):
             return None
         # The last round was not sealed, or was another process's, so the stored state replaces its effects.
         if (stored := link.store.load_successor(sealed_nonce, current.number)) is None:
             return None
+        if has_diverged:  # The same batches would diverge again. A replay allows one skip for each missed round.
+            is_repeated = local_round.round and local_round.round.number == current.number
+            if is_repeated or self._skipped_nonces.count(sealed_nonce) == _MAX_SKIP_COUNT:
+                return None
+            self._skipped_nonces = [*self._skipped_nonces, sealed_nonce][-_MAX_SKIP_COUNT:]
+            stored = stored.skip_batches(self._count_round_batches())
         try:
             local_round.import_state(stored)
         except ValueError as error:

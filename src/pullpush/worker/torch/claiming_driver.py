@@ -25,6 +25,9 @@ class ClaimingDriver(RoundDriver):
         self._draw_digest = ""
         super()._begin_steps(current)
 
+    def _count_round_batches(self) -> int:
+        return self._array_worker.config.run.local_steps * self._local_round.batches_per_step
+
     def _describe_environment(self) -> ReplayEnvironment:
         """Returns the replay environment with `run.clip_gradients`, the only editable setting that affects a step."""
         is_clipping = self._array_worker.config.run.clip_gradients is not False

@@ -154,6 +154,10 @@ class LocalRound:
         """See `OptimizerRollback.list_group_keys`."""
         return self._rollback.list_group_keys()
 
+    def has_regular_optimizer_state(self) -> bool:
+        """See `OptimizerRollback.has_regular_state`."""
+        return self._rollback.has_regular_state()
+
     def describe_environment(self) -> ReplayEnvironment:
         """Returns what a replay must have in common with this worker."""
         own = {"rank count": str(self._ranks.count), "initial state of the optimizer": self._initial_state.digest}

@@ -1,7 +1,8 @@
 """Copies and restores the state of an optimizer, and of those that it wraps, as SAM does."""
 
 import copy
-from collections.abc import Mapping
+import itertools
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -39,6 +40,22 @@ class OptimizerRollback:
     def list_group_keys(self) -> list[str]:
         """Returns the entries of the parameter groups that belong to the state."""
         return sorted(self._group_keys - _SCHEDULED_KEYS)
+
+    def has_regular_state(self) -> bool:
+        """Returns whether the state has only numbers, and dense tensors that broadcast to their parameter's shape."""
+
+        def is_regular(value: object, shape: Sequence[int]) -> bool:
+            if not isinstance(value, Tensor):
+                return value is None or isinstance(value, int | float)
+            sizes = itertools.zip_longest(reversed(value.shape), reversed(shape), fillvalue=1)
+            return not value.is_sparse and all(size in (1, expected) for size, expected in sizes)
+
+        states = [item for part in _list_optimizers(self._optimizer) for item in part.state.items()]
+        if not all(isinstance(key, Tensor) and isinstance(state, dict) for key, state in states):
+            return False
+        groups = self._optimizer.param_groups
+        numbers = (is_regular(group.get(key), ()) for group in groups for key in self.list_group_keys())
+        return all(numbers) and all(is_regular(value, key.shape) for key, state in states for value in state.values())
 
     def begin_step(self) -> None:
         """Call before `optimizer.step`."""

@@ -17,7 +17,7 @@ from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.records import Commit
 from pullpush.worker.audit.bounds import find_bound_violation
 from pullpush.worker.audit.link import describe_difference
-from pullpush.worker.audit.machine_faults import record_file_faults
+from pullpush.worker.audit.machine_faults import record_file_faults, set_state_trusted
 from pullpush.worker.audit.offline_worker import OfflineWorker
 from pullpush.worker.audit.replay_files import ReplayedRound, ReplayJob, ReplayResult, wait_for_job, write_message
 from pullpush.worker.round_arrays import Outcome, Round, create_round
@@ -118,10 +118,13 @@ class ReplayDriver(OfflineDriver):
         claimed = _describe_contribution(expected, len(worker.arrays.slicing.parameter_indices))
         names = [name for name, value in actual.items() if value != claimed[name]]
         if expected.next_state_hash is not None:
-            if expected.next_round != replayed.commit.round + 1:
-                state = state.drop_offset()
-                self._local_round.import_state(state)
-            names += ["next state"] * (state.compute_hash() != expected.next_state_hash)
+            missed_count = max((expected.next_round or 0) - replayed.commit.round - 1, 0)
+            state = state.drop_offset() if missed_count else state
+            counts = (count * self._count_round_batches() for count in range(missed_count + 1))
+            next_state = state.find_skipped_state(expected.next_state_hash, counts)
+            names += ["next state"] * (next_state is None)
+            if next_state and missed_count and not names:
+                self._local_round.import_state(state := next_state)
         if names:
             # The digest must not depend on `next_round`, which a second replay may know and the first may not.
             digest = compute_hash(msgspec.msgpack.encode((actual, state.drop_offset().compute_hash())))
@@ -170,13 +173,22 @@ class ReplayDriver(OfflineDriver):
                     return "the state does not have the hash in the contribution's header"
                 if self._job.kind == "cleared":
                     state = self._clear_state(state, current)
+                set_state_trusted(worker.directory, False)
                 self._local_round.import_state(state)
+                set_state_trusted(worker.directory, self._is_regular(state, current))
                 if keys := set(self._local_round.list_group_keys()).difference(self._job.group_keys):
                     return f"the state sets the optimizer's option {min(keys)!r}, which no step changes"
                 return find_bound_violation(state, worker.algorithm, current.spread, is_own=False)
         except ValueError as error:
             return str(error)
         return None
+
+    def _is_regular(self, state: CarriedState, current: Round) -> bool:
+        """Returns whether the imported `state` needs no more memory, and no other data, than an honest one can."""
+        limit = 2 * (self._array_worker.config.run.rounds + current.number) * self._count_round_batches()
+        cursor = {name: array for name, array in state.arrays.items() if name.startswith("data.")}
+        is_valid = all(-(name == "data.epoch") <= array.min() <= array.max() <= limit for name, array in cursor.items())
+        return is_valid and self._local_round.has_regular_optimizer_state()
 
     def _clear_state(self, state: CarriedState, current: Round) -> CarriedState:
         """Returns `state` with initial values in the parts that only a replay checks."""

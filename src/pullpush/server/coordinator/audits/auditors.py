@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 
@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import Mask
+from pullpush.algorithm.audit.state import Status
 from pullpush.algorithm.audit.verdicts import Outcome
 from pullpush.config import AuditorSpec
 from pullpush.protocol.audit import (
@@ -93,10 +94,18 @@ class AuditorPool:
         self._auditors: dict[str, _Auditor] = {}
         self._failing_names: set[str] = set()
         """The auditors whose newest audit, in any incarnation, was lost or lacked its state."""
+        self._lost_counts: dict[int, int] = {}
+        """By worker: its audits since its last replay that an auditor has failed to run right after it ran another."""
         self.refuted_incarnations: Mapping[str, str] = {}
         """The ledger's `refuted_auditors`."""
-        self._genuine_hashes: set[str] = set()
-        """The environments that an auditor has had, or that more than f workers have claimed together."""
+        self._claimants: dict[str, list[int]] = {}
+        """By environment: the workers with a round in it that an audit can name. An accused worker has one round."""
+        self.moved_workers: list[int] = []
+        """The workers whose rounds are in several environments."""
+        self._unserved: dict[str, set[int]] = {}
+        """By listed environment without a live auditor: the workers that have claimed it meanwhile."""
+        self._is_new: Mask = np.zeros(0, np.bool_)
+        """By worker: whether it has no round yet."""
         self._sites = self._environment_hashes = np.array([], np.str_)
 
     def set_fleet(
@@ -120,9 +129,17 @@ class AuditorPool:
         self._sites = np.array(worker_sites)
         entries = map(history.ledger.contributions.get, range(len(worker_sites)))
         self._environment_hashes = np.array([get_claim(row[-1]).environment_hash if row else "" for row in entries])
-        counts = Counter(filter(None, self._environment_hashes.tolist()))
-        self._genuine_hashes.update(key for key, count in counts.items() if count > max(byzantine_count, 1))
-        self._genuine_hashes.update(map(compute_environment_hash, self.environments.values()))
+        self._is_new = ~np.isin(np.arange(len(worker_sites)), list(history.ledger.contributions))
+        self._claimants, self.moved_workers = defaultdict(list), []
+        accused_rounds = {worker: entry.round for worker, entry in history.ledger.accusations.items()}
+        for worker, row in history.ledger.contributions.items():
+            hashes = {get_claim(entry).environment_hash for entry in row}
+            self.moved_workers += [worker] * (len(hashes) > 1)
+            if worker in accused_rounds and history.state.standings.statuses[worker] == Status.MISMATCHED:
+                claims = (get_claim(entry) for entry in row if entry.header.round == accused_rounds[worker])
+                hashes = {claim.environment_hash for claim in claims}
+            for environment_hash in hashes:
+                self._claimants[environment_hash].append(worker)
 
     def add_poll(self, name: str, poll: AuditorPoll, now: float) -> list[AssignedAudit]:
         """Records a heartbeat of the auditor `name`. Removes and returns the audits that it no longer runs."""
@@ -166,10 +183,11 @@ class AuditorPool:
         masks = [self.find_readable(name) for name in self.list_live(now)]
         return {worker for worker in workers if any(mask[worker] for mask in masks)}
 
-    def count_round(self, sealed_workers: Collection[int]) -> None:
+    def count_round(self, sealed_workers: Collection[int], connected_workers: Iterable[int]) -> None:
         """Records a committed round."""
         audits = *self.assigned.values(), *self.deferred.values()
-        self.missing_states.count_round(audit.rule_id for audit in audits if audit.task.worker in sealed_workers)
+        workers = {audit.rule_id: audit.task.worker for audit in audits if audit.task.worker in sealed_workers}
+        self.missing_states.count_round(workers, connected_workers if workers else ())
 
     def add_audit(self, name: str, rule_id: int, task: AuditTask, now: float, *, is_retry: bool) -> AuditTask:
         """Gives `task` to the auditor `name`, and returns it with a new id."""
@@ -183,6 +201,10 @@ class AuditorPool:
         del self.assigned[audit.task.audit_id]
         name, worker, states = audit.auditor.name, audit.task.worker, self.missing_states
         is_replayed = outcome in (Outcome.MATCH, Outcome.MISMATCH)
+        if is_replayed:
+            self._lost_counts.pop(worker, None)
+        elif outcome == Outcome.LOST and name not in self._failing_names:
+            self._lost_counts[worker] = self._lost_counts.get(worker, 0) + 1
         self._failing_names = self._failing_names - {name} if is_replayed else self._failing_names | {name}
         states.awaited[name] = [request for request in states.awaited.get(name, ()) if request != audit.request]
         auditor, miss = self._auditors.get(name), states.misses.get(worker)
@@ -214,6 +236,7 @@ class AuditorPool:
         for worker, audit in self.deferred.items():
             is_ready = is_readable[worker] and audit.rule_id not in self.unannounced_picks.get(worker, ())
             prefers_other = audit.auditor.name == name and has_other[worker] and worker not in accused
+            is_ready &= get_claim(audit.task.contributions[-1]).environment_hash == self.get_environment_hash(name)
             if is_ready and not prefers_other and self.missing_states.can_retry(worker, name):
                 return self.deferred.pop(worker)
         return None
@@ -259,20 +282,32 @@ class AuditorPool:
         return sorted(polling.difference(self.list_refuted()))
 
     def find_readable(self, name: str) -> Mask:
-        """Returns by worker whether the auditor `name` has its shard, and the environment of its newest claim."""
-        hashes = self._environment_hashes
-        is_readable: Mask = self._find_shards(name) & (
-            (hashes == self._auditors[name].environment_hash) | (hashes == "")
-        )
-        return is_readable
+        """Returns by worker whether the auditor `name` has its shard, and the environment of one of its rounds."""
+        has_environment = self._is_new.copy()
+        has_environment[self._claimants.get(self.get_environment_hash(name), [])] = True
+        return self._find_shards(name) & has_environment
 
-    def find_obsolete_environments(self, now: float) -> set[str]:
-        """Returns the hashes of the environments that no worker has invented, and that no live auditor has."""
-        return self._genuine_hashes - {self._auditors[name].environment_hash for name in self.list_live(now)}
+    def get_environment_hash(self, name: str) -> str:
+        """Returns the environment of an auditor that has polled."""
+        return self._auditors[name].environment_hash
+
+    def list_environment_hashes(self, now: float) -> tuple[set[str], set[str]]:
+        """Returns the environments that the listed auditors have last reported, and those of the live ones."""
+        listed = set(map(compute_environment_hash, self.environments.values()))
+        return listed, set(map(self.get_environment_hash, self.list_live(now)))
 
     def find_audited(self, now: float) -> Mask:
-        """Returns by worker whether a working auditor can replay its rounds, and has not missed its last state."""
+        """Returns by worker whether a working auditor can replay its rounds, and has not missed its last state.
+
+        One round in the environment of absent auditors counts until one returns, or an attacker would alternate.
+        """
+        listed, live = self.list_environment_hashes(now)
+        self._unserved = {
+            key: self._unserved.get(key, set()).union(self._claimants.get(key, ())) for key in listed - live
+        }
         is_audited = self.find_working(now)
+        is_audited[[worker for workers in self._unserved.values() for worker in workers]] = False
+        is_audited[[worker for worker, count in self._lost_counts.items() if count > 1]] = False
         is_audited[list(self.missing_states.find_unanswered())] = False
         return is_audited
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.audit.corrections import measure_correction_error
 from pullpush.algorithm.audit.inputs import Mask
 from pullpush.algorithm.audit.picks import assign_audit
-from pullpush.algorithm.audit.state import Status, copy_table, remove_audit
+from pullpush.algorithm.audit.state import Audit, AuditState, Status, copy_table, remove_audit
 from pullpush.algorithm.audit.verdicts import Finding, Outcome, ReplayResult, Verdict, apply_result, judge_result
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 from pullpush.errors import RefusedError
@@ -46,8 +46,8 @@ class AuditDispatcher:
         self.findings: list[AuditFinding] = []
         """The findings that the stored history lacks."""
         events = [self._add_finding(finding) for finding in findings]
-        self._inherited_events = [event for event in events if event.verdict != "convicted"]
-        """Without the convictions, which were committed together with their findings."""
+        self._queued_events = [event for event in events if event.verdict != "convicted"]
+        """The next events of `apply_results`. Inherited convictions were committed together with their findings."""
         self.pool = AuditorPool()
         self._secret = secret
         self._results: list[tuple[AssignedAudit, ReplayResult, AuditReport | None]] = []
@@ -56,10 +56,10 @@ class AuditDispatcher:
         accusation.
         """
 
-    def adopt_history(self, history: AuditHistory, sealed_workers: Set[int]) -> None:
+    def adopt_history(self, history: AuditHistory, sealed_workers: Set[int], connected_workers: Set[int]) -> None:
         """Continues from the `history` of a round that has committed."""
         self.history, self.findings = history, []
-        self.pool.count_round(sealed_workers)
+        self.pool.count_round(sealed_workers, connected_workers)
 
     def add_poll(self, name: str, poll: AuditorPoll, now: float) -> None:
         """Records the heartbeat of the auditor `name`, which must be listed."""
@@ -100,7 +100,7 @@ class AuditDispatcher:
     def apply_results(self, now: float) -> list[AuditEvent]:
         """Applies the queued results, and those of absent auditors' audits. Returns the decisions."""
         results = [*self._results, *((audit, _LOST, None) for audit in self.pool.remove_orphans(now))]
-        events, self._results, self._inherited_events = self._inherited_events, [], []
+        events, self._results, self._queued_events = self._queued_events, [], []
         events += [event for arguments in results if (event := self._apply_result(*arguments))]
         self.pool.refuted_incarnations = self.history.ledger.refuted_auditors
         self.pool.remove_void_audits(self.history.state.running_audits)
@@ -110,8 +110,8 @@ class AuditDispatcher:
         self, name: str, roster: Roster, is_admitted: Mask, now: float, *, is_paused: bool
     ) -> AuditTask | None:
         """Returns the next audit for the auditor `name`, among the workers in `is_admitted`, or None."""
+        self._drop_obsolete_audits(roster, now)
         is_readable = self.pool.find_readable(name) & is_admitted
-        self._exclude_obsolete_rounds(is_readable, now)
         pool, state = self.pool, self.history.state
         standings = copy_table(state.standings, len(is_admitted))
         needs_witness = self._exclude_accused(name, is_readable, is_paused=is_paused)
@@ -137,7 +137,7 @@ class AuditDispatcher:
             is_control & pool.find_deferred_retry_witnesses(name, is_readable),
         )
         for mask in filter(np.any, masks):
-            state, rule_id = assign_audit(state, mask, POLICY, self._secret)
+            state, rule_id = self._assign_in_environment(mask, pool.get_environment_hash(name))
             if rule_id is not None:
                 worker, rounds = state.running_audits[rule_id].worker, state.running_audits[rule_id].rounds
                 if worker not in self.history.state.pins:
@@ -155,31 +155,73 @@ class AuditDispatcher:
                 return pool.add_audit(name, rule_id, task, now, is_retry=False)
         return None
 
-    def _exclude_obsolete_rounds(self, is_readable: Mask, now: float) -> None:
-        """Drops the audits of rounds in an obsolete environment, as after an upgrade of all machines.
+    def _get_environment_hash(self, worker: int, round_number: int) -> str:
+        return get_claim(self.history.get_contribution(worker, round_number)).environment_hash
 
-        Clears in `is_readable` each worker for as long as such a round can be picked. An accusation is never dropped.
-        """
-        if not (hashes := self.pool.find_obsolete_environments(now)):
-            return
-        state, ledger = self.history.state, self.history.ledger
-        obsolete = {
-            (worker, entry.header.round)
-            for worker in set(np.flatnonzero(is_readable).tolist()).difference(self.list_accused())
-            for entry in ledger.contributions.get(worker, ())
-            if get_claim(entry).environment_hash in hashes
+    def _assign_in_environment(self, is_readable: Mask, own_hash: str) -> tuple[AuditState, int | None]:
+        """Like `assign_audit`, for the rounds in one environment. A worker can change it, as in an upgrade."""
+        state, evidence = self.history.state, self.history.state.revealable_evidence
+        moved = [worker for worker in self.pool.moved_workers if is_readable[worker]]
+        other_pins = {
+            worker: pin
+            for worker in moved
+            if (pin := state.pins.get(worker)) and self._get_environment_hash(worker, pin.rounds[-1]) != own_hash
         }
-        if obsolete:
-            is_readable[[worker for worker, _ in obsolete]] = False
-            pins, running_audits = (
-                {
-                    key: audit
-                    for key, audit in audits.items()
-                    if obsolete.isdisjoint((audit.worker, number) for number in audit.rounds)
-                }
-                for audits in (state.pins, state.running_audits)
+        state = replace(state, pins={worker: pin for worker, pin in state.pins.items() if worker not in other_pins})
+        has_other_round, rule_id = np.zeros_like(is_readable), None
+        for worker in moved:
+            if evidence and worker in evidence.workers:
+                entries = self.history.ledger.contributions[worker]
+                hashes = {entry.header.round: get_claim(entry).environment_hash for entry in entries}
+                has_other_round[worker] = hashes.get(evidence.round_number) != own_hash
+        if has_other_round.any():  # Without the evidence, only a pin can be assigned.
+            state, rule_id = assign_audit(
+                replace(state, revealable_evidence=None), has_other_round, POLICY, self._secret
             )
-            self.history = AuditHistory(replace(state, pins=pins, running_audits=running_audits), ledger)
+            state = replace(state, revealable_evidence=evidence)
+        if rule_id is None:
+            state, rule_id = assign_audit(state, is_readable & ~has_other_round, POLICY, self._secret)
+        if rule_id is not None:
+            audit = state.running_audits[rule_id]
+            if self._get_environment_hash(audit.worker, audit.rounds[0]) != own_hash:  # One round clears no suspect.
+                audit = replace(audit, rounds=audit.rounds[-1:], is_suspect=False, probe=None)
+                state = replace(state, running_audits=state.running_audits | {rule_id: audit})
+        return replace(state, pins=state.pins | other_pins), rule_id
+
+    def _drop_obsolete_audits(self, roster: Roster, now: float) -> None:
+        """Drops the audits of rounds in an environment that no listed auditor has, as after an upgrade.
+
+        An accused worker is then suspended. A suspended one does not wait for an absent auditor, since any later round
+        can clear it.
+        """
+        listed, live = self.pool.list_environment_hashes(now)
+        state, accused = self.history.state, self.list_accused()
+
+        def is_obsolete(audit: Audit) -> bool:
+            hashes = live if state.standings.statuses[audit.worker] == Status.SUSPENDED else listed
+            return self._get_environment_hash(audit.worker, audit.rounds[-1]) not in hashes
+
+        waiting = {entry.rule_id for entry in self.pool.deferred.values()}
+        audits = {
+            key: audit for key, audit in state.running_audits.items() if key not in waiting or not is_obsolete(audit)
+        }
+        pins = {worker: pin for worker, pin in state.pins.items() if not is_obsolete(pin)}
+        if (len(pins), len(audits)) == (len(state.pins), len(state.running_audits)):
+            return
+        self.history = AuditHistory(replace(state, pins=pins, running_audits=audits), self.history.ledger)
+        self.pool.remove_void_audits(audits)
+        for worker in set(accused) - pins.keys() - {audit.worker for audit in audits.values()}:
+            accusation = self.history.ledger.accusations.get(worker)
+            finding = AuditFinding(
+                kind=Finding.REFUTED.value,
+                worker=worker,
+                host=roster.hosts[worker],
+                rounds=(accusation.round if accusation else state.round_number,),
+                auditor=accusation.auditor if accusation else "",
+                incarnation="",
+                detail="no auditor has the environment for a second replay, so a later round decides",
+            )
+            self._queued_events.append(self._add_finding(finding))
 
     def _exclude_accused(self, name: str, is_readable: Mask, *, is_paused: bool) -> bool:
         """Clears in `is_readable` the accused that `name` must not replay. Returns whether it is not yet a witness."""

@@ -22,6 +22,7 @@ from pullpush.protocol.roster import CONVICTION_REASON, Dismissal, Roster
 from pullpush.protocol.roster_changes import get_roster
 from pullpush.server.coordinator.audits import dismissals
 from pullpush.server.coordinator.audits.aggregates import AggregateSketches
+from pullpush.server.coordinator.audits.auditors import AssignedAudit
 from pullpush.server.coordinator.audits.dispatcher import AuditDispatcher
 from pullpush.server.coordinator.audits.history import AuditHistory, load_history
 from pullpush.server.coordinator.audits.orders import create_orders
@@ -163,9 +164,10 @@ class AuditKeeper:
             self._is_sealed = False
             self._follow_membership()
 
-    def commit_attempt(self, history: AuditHistory) -> None:
+    def commit_attempt(self, history: AuditHistory, connected_workers: Set[int]) -> None:
         """Adopts the `history` of the attempt that is now the head. The caller must announce the next round."""
-        self._dispatcher.adopt_history(history, {member.worker for member in self._term.run.head.sealed})
+        sealed_workers = {member.worker for member in self._term.run.head.sealed}
+        self._dispatcher.adopt_history(history, sealed_workers, connected_workers)
         self._stored_rounds = list_retained_rounds(history.state)
         self._events = []
         self._is_sealed = False
@@ -237,6 +239,10 @@ class AuditKeeper:
         self._apply_results()
         self._changed.notify()
         return is_running
+
+    def list_assigned_audits(self) -> list[AssignedAudit]:
+        """Returns the audits that auditors are running."""
+        return list(self._dispatcher.pool.assigned.values())
 
     def get_status(self) -> AuditStatus:
         """Returns the audits' part of `status`."""

@@ -6,7 +6,7 @@ See journal/standing.md.
 
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Collection, Iterable, Sequence, Set
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -58,6 +58,8 @@ class MissingStates:
         self._arrivals = defaultdict[str, deque[_Arrival]](lambda: deque(maxlen=_MAX_ARRIVAL_COUNT))
         self._sealed_counts = Counter[int]()
         """By rule id: the rounds that have sealed the audit's worker since the audit was first assigned."""
+        self._connected_counts = Counter[int]()
+        """By rule id: the most workers of that worker's site that were connected in one of those rounds."""
         self._sites: Sequence[str] = ()
         self._large_sites: Set[str] = set()
         self._limit = 1
@@ -74,15 +76,18 @@ class MissingStates:
         if arrival not in arrivals[request.auditor]:
             arrivals[request.auditor].append(arrival)
 
-    def count_round(self, rule_ids: Iterable[int]) -> None:
-        """Records a committed round that sealed the workers of the audits `rule_ids`."""
-        self._sealed_counts.update(rule_ids)
+    def count_round(self, workers: Mapping[int, int], connected_workers: Iterable[int]) -> None:
+        """Records a committed round. `workers` has, by rule id, the audited workers that it sealed."""
+        self._sealed_counts.update(workers.keys())
+        counts = Counter(self._sites[worker] for worker in connected_workers if worker < len(self._sites))
+        self._connected_counts |= Counter({rule_id: counts[self._sites[worker]] for rule_id, worker in workers.items()})
 
     def remove_void_audits(self, rule_ids: Collection[int]) -> None:
         """Forgets the audits that are not among `rule_ids`."""
         self.misses = {worker: miss for worker, miss in self.misses.items() if miss.request.rule_id in rule_ids}
         self.awaited = {name: [r for r in rows if r.rule_id in rule_ids] for name, rows in self.awaited.items()}
-        self._sealed_counts = Counter({key: count for key, count in self._sealed_counts.items() if key in rule_ids})
+        for rule_id in self._sealed_counts.keys() - rule_ids:
+            del self._sealed_counts[rule_id], self._connected_counts[rule_id]
 
     def can_retry(self, worker: int, auditor: str) -> bool:
         """Returns whether `auditor` has had a witness since the miss of `worker`, so that a second miss would count."""
@@ -131,9 +136,15 @@ class MissingStates:
         return self._has_witness(miss, request.auditor, request.assigned_at, miss.missed_at - _RECONNECT_SECONDS)
 
     def _get_witness_site(self, miss: Miss) -> str | None:
-        """Returns None if a worker of any site is a witness. All workers of a site of at most f can be Byzantine."""
-        site = self._sites[miss.request.worker]
-        return site if miss.is_timeout and site in self._large_sites else None
+        """Returns None if a worker of any site is a witness. All workers of a site of at most f can be Byzantine.
+
+        The same holds for the connected workers of a site, if the missing one has shown that the site is not cut off.
+        """
+        site, rule_id = self._sites[miss.request.worker], miss.request.rule_id
+        is_small = (
+            self._sealed_counts[rule_id] >= OVERDUE_ROUND_COUNT and self._connected_counts[rule_id] <= self._limit
+        )
+        return site if miss.is_timeout and site in self._large_sites and not is_small else None
 
     def _has_witness(self, miss: Miss, auditor: str, since: float, until: float = math.inf) -> bool:
         """Returns whether `auditor` has received, by `until`, a comparable state that was requested after `since`.
