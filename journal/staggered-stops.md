@@ -127,3 +127,17 @@ The limit of 0.4 s assumes that an aggregator receives at 2 Gbit/s. On the separ
 The seal waits for that one. With U = 1.1 to 1.3 s, no spread can bring the mean wait below about 0.8 s (computed).
 
 A profile on one machine puts most of the receiving thread's time into the socket's reads and into OpenSSL, and about a fifth into Python. Less work there, or fewer bytes after the last step, would shorten U. The seal itself follows the last delivery within 0.03 to 0.08 s.
+
+## The limit of 12%, again
+
+Moving the limit into the projected deadline left a worker unprotected where other sites or the operator set the deadline. Its only bound was eight times its own upload: with uploads of 1 s and a window that other workers had inflated, it stopped 8 s before a deadline of 20 s. The test's case for the limit had been changed to match.
+
+| Option | Verdict |
+|---|---|
+| Limit the spread to 12% again, and reserve the rest | The first position stops as early as now, and all others earlier, so it only loses steps. |
+| Limit the whole lead to 12% and the worker's own upload | Uploads that need 30% of the round would be late, as in OTHER-1073. |
+| **Limit the lead to 12% beyond what the uploads need without staggering, as far as the worker's own queueing confirms that** | Chosen. A worker whose uploads do not queue gets exactly the old limit, whatever the window. |
+
+In the closed loop of the tests, with 8 to 64 workers, a deadline of 20 s and uploads that need 1.7 to 9 s (simulated), the mean stop moved by under 0.1 s. With 64 workers, 18 of 1,408 uploads were late instead of 15 at 6 s, and 61 instead of 34 at 9 s. With up to 24 workers and 6 s, none was.
+A site whose uploads need more than 12% of a fixed round still stops that much earlier, with or without staggering, and on average later with it.
+`test_stagger_costs_at_most_12_percent_of_the_round` in `tests/server/test_staggered_stops.py` checks both bounds.

@@ -119,10 +119,11 @@ def test_positions_spread_over_a_host_and_rotate():
         (1.0, 0.0, True, 0.4),
         (0.0, 2.0, True, 0.5),
         (0.5, 2.0, True, 0.5 + 0.75),
-        (1.0, 3.0, True, 3),
-        (0.0, 3.0, False, 3),
-        (1.0, 3.0, False, 3),
-        (1.0, 99.0, True, 8 * 0.4),
+        (1.0, 2.5, True, 2.5),
+        (0.0, 2.5, False, 2.5),
+        (1.0, 2.5, False, 2.5),
+        (1.0, 3.0, True, 0.4 + 0.12 * DEADLINE),
+        (1.0, 99.0, True, 0.4 + 0.12 * DEADLINE),
     ],
 )
 def test_stops_are_spread_over_the_window_and_the_remaining_queue_is_reserved(
@@ -130,6 +131,24 @@ def test_stops_are_spread_over_the_window_and_the_remaining_queue_is_reserved(
 ):
     timer = create_timer(clock, [0.4] * 2, window_seconds, is_staggered=is_staggered)
     assert DEADLINE - find_stop_time(clock, timer, position) == pytest.approx(expected_lead_seconds, abs=1e-3)
+
+
+@pytest.mark.parametrize("window_seconds", [0.0, 2.0, 5.0, 9.0, 99.0])
+@pytest.mark.parametrize("upload_seconds", [[0.1] * 3, [0.4] * 3, [1.0] * 3, [0.1, 1.5, 1.6], [0.1, 6.0, 6.5]])
+def test_stagger_costs_at_most_12_percent_of_the_round(clock, upload_seconds, window_seconds):
+    """A worker whose uploads do not queue loses no more, whatever window other workers cause."""
+    stopped_at = find_stop_time(clock, create_timer(clock, upload_seconds, window_seconds), position=1.0)
+    unstaggered_timer = create_timer(clock, upload_seconds, window_seconds, is_staggered=False)
+    assert stopped_at > find_stop_time(clock, unstaggered_timer) - 0.12 * DEADLINE - 1e-3
+    if len(set(upload_seconds)) == 1:
+        assert stopped_at > 0.88 * DEADLINE - upload_seconds[0] - 1e-3
+
+
+@pytest.mark.parametrize("link_seconds", [0.4, 1.7, 4.0, 6.0, 9.0])
+def test_saturated_site_takes_as_many_steps_as_without_staggering(clock, link_seconds):
+    """The deadline is fixed, so some worker must stop `link_seconds` before it."""
+    all_stops = np.array([stops for stops, _ in simulate_site(clock, [link_seconds] * 16)])
+    assert all_stops.min() > 0.88 * DEADLINE - link_seconds and all_stops[-4:].mean() > DEADLINE - link_seconds
 
 
 @pytest.mark.parametrize("others_seconds", [DEADLINE - 0.3, DEADLINE / 2])
@@ -177,7 +196,7 @@ def test_mean_wait_is_shorter_than_the_time_that_the_link_needs(clock, link_seco
 
 @pytest.mark.parametrize("window_seconds", [4.0, 7.0])
 def test_projected_deadline_limits_the_steps_that_the_first_position_loses(clock, window_seconds):
-    timer = create_timer(clock, [1.0] * 2, window_seconds)
+    timer = create_timer(clock, [1.0, 2.0], window_seconds)
     lead_seconds = DEADLINE - find_stop_time(clock, timer, position=1.0)
     assert timer.project_round_seconds(15.0) - lead_seconds == pytest.approx(0.88 * 15, abs=1e-3)
 

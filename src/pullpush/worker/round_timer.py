@@ -12,7 +12,7 @@ from typing import NamedTuple
 from pullpush.protocol.lateness import MAX_MISS_COUNT, compute_grace_seconds
 
 MAX_STAGGER_FRACTION = 0.12
-"""The largest fraction of its steps that the stagger costs a worker of the sites that set the deadline."""
+"""The largest fraction of a round by which a worker stops earlier than the queue of its uploads requires."""
 WINDOW_FACTOR = 0.95
 """Staggered uploads arrive a little faster than the measured rate, so that a window that is too long shrinks."""
 MIN_SPREAD_FRACTION = 1 / 3
@@ -68,6 +68,8 @@ class RoundTimer:
         """The time that the last position needs from its last step to its delivery."""
         self._spread_seconds = 0.0
         """The time over which the stops are spread."""
+        self._required_seconds = 0.0
+        """The time that the site's uploads need without staggering, as far as this worker's own uploads confirm it."""
 
     def start_round(self, announced_at: float | None, upload_position: float, expected_seal_at: float) -> None:
         """Records that the local steps begin. `announced_at` is None if the worker skipped the previous round.
@@ -114,6 +116,7 @@ class RoundTimer:
             return True
         self._round_seconds = round_seconds
         lead_seconds = self._reserve_seconds + self._upload_position * self._spread_seconds
+        lead_seconds = min(lead_seconds, self._required_seconds + MAX_STAGGER_FRACTION * round_seconds)
         if self._is_reserve_limited:
             lead_seconds = min(lead_seconds, round_seconds / 2)
         lead_seconds += max(step_seconds - compute_grace_seconds(round_seconds), 0.0)
@@ -130,6 +133,9 @@ class RoundTimer:
         samples = self._upload_seconds or deque([0.0])
         shortest_seconds, median_seconds = min(samples), statistics.median_low(samples)
         window_seconds = min(statistics.median_low(self._window_seconds), MAX_WINDOW_UPLOAD_COUNT * max(samples))
+        queue_seconds = max(samples) - min(shortest_seconds, self._unqueued_seconds)
+        confirmed_seconds = median_seconds + MAX_WINDOW_UPLOAD_COUNT * queue_seconds
+        self._required_seconds = min(max(median_seconds, window_seconds), confirmed_seconds)
         if self._is_staggered:
             # A measured window is the spread plus one upload, so slow uplinks would otherwise make it grow.
             seconds = WINDOW_FACTOR * window_seconds - min(shortest_seconds, self._unqueued_seconds)
