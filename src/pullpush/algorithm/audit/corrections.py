@@ -144,8 +144,9 @@ def update_corrections(
     peak_rates = np.maximum(rates, peak_decays * histories.peak_rates[workers])
     histories.peak_rates[workers] = peak_rates
     divisors = np.maximum(rates, MIN_RATE_FRACTION * peak_rates)
-    gain_factors = compute_gain_factors(settings, inputs.shard_sizes)[workers, None]
-    gains = _divide(settings.drift_gain * gain_factors, divisors * (rates > 1e-20), 0.0)
+    if (gain_factors := inputs.gain_factors) is None:
+        gain_factors = compute_gain_factors(settings, inputs.shard_sizes)[workers]
+    gains = _divide(settings.drift_gain * gain_factors[:, None], divisors * (rates > 1e-20), 0.0)
 
     sketches = fold_sketches(sealed.tensor_sketches)
     aggregate = (weights[:, :, None] * sketches).sum(axis=0)

@@ -122,10 +122,17 @@ class MissingStates:
         """Returns the workers that contribute while a miss awaits its retry, whoever is at fault."""
         return {worker for worker, miss in self.misses.items() if self._sealed_counts[miss.request.rule_id]}
 
+    def find_overdue(self) -> set[int]:
+        """Returns the workers that contribute while their state is overdue, whoever is at fault."""
+        return self.find_unanswered().union(request.worker for request in self._list_overdue_requests())
+
+    def _list_overdue_requests(self) -> list[Request]:
+        requests = (request for rows in self.awaited.values() for request in rows)
+        return [request for request in requests if self._sealed_counts[request.rule_id] >= OVERDUE_ROUND_COUNT]
+
     def _find_silent(self, now: float) -> set[int]:
         """Returns the contributing workers that have not answered an auditor that has had a witness meanwhile."""
-        requests = (request for rows in self.awaited.values() for request in rows)
-        overdue = (request for request in requests if self._sealed_counts[request.rule_id] >= OVERDUE_ROUND_COUNT)
+        overdue = self._list_overdue_requests()
         timeouts = (self.misses[worker] for worker in self.find_unanswered() if self.misses[worker].is_timeout)
         misses = *timeouts, *(Miss(request, now, is_timeout=True) for request in overdue)
         return {miss.request.worker for miss in misses if self.was_overtaken(miss)}
