@@ -3,14 +3,13 @@
 import contextlib
 
 import numpy as np
-from rich.progress import Progress
 
 import pullpush
 from harness.sample_files import write_files
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
-from pullpush.shuffle.publication import index_samples
 from pullpush.shuffle.sample_index import SampleIndex
+from tests.cli.commands import run_pullpush
 
 
 def test_drained_worker_gets_no_samples_of_its_own(tmp_path):
@@ -22,7 +21,7 @@ def test_drained_worker_gets_no_samples_of_its_own(tmp_path):
             client.drain(2)
         names = (f"{host}/class/{number}" for host in config.worker_hosts for number in range(3))
         write_files(tmp_path / "copy", dict.fromkeys(names, b"sample"))
-        index_samples(config, tmp_path / "copy", tmp_path / "index", 0, Progress(disable=True), offline=False)
+        run_pullpush("index", config.path, tmp_path / "copy", tmp_path / "index")
     with contextlib.closing(SampleIndex(tmp_path / "index")) as index:
         shards = index.iterate_shards(dict.fromkeys(config.worker_hosts, "a"))
         counts = {worker: sum(len(batch.samples) for batch in batches) for worker, batches in shards}

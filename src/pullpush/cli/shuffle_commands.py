@@ -74,13 +74,28 @@ def index(
     if math.isnan(max_missing):
         raise ConfigError("--max-missing must be a fraction from 0 to 0.99")
     config = Config.load(cluster_file)
+    exclusions = [] if offline else _read_exclusions(config)
     with _show_progress(str(index_file)) as progress:
-        summary = index_samples(config, copy_directory, index_file, max_missing, progress, offline=offline)
+        summary = index_samples(
+            config, copy_directory, index_file, max_missing, progress, offline=offline, exclusions=exclusions
+        )
     text = (
         f"{summary.sample_count} samples in {summary.class_count} classes for {config.worker_count} workers; "
         f"hashed {summary.hashed_count} and assigned {summary.assigned_count}"
     )
     print_result(as_json, summary, text)
+
+
+def _read_exclusions(config: Config) -> list[int | str]:
+    """Returns the indices and hosts that the run has drained or revoked, or none if only its aggregators run."""
+    from pullpush.client import Client
+    from pullpush.transport.sockets import is_listening
+
+    if not any(map(is_listening, config.get_servers("coordinator"))):
+        return []
+    with Client(config) as client:
+        roster = client.get_membership().roster
+        return [*(roster.drained_indices if roster else ()), *client.get_revocations()]
 
 
 def _select_shards(config: Config, host: str | None) -> tuple["Identity", list[int]]:

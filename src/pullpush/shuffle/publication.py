@@ -4,13 +4,12 @@ import asyncio
 import contextlib
 import secrets
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from msgspec import Struct
 from rich.progress import Progress
 
-from pullpush.client import Client
 from pullpush.concurrency import gather_all
 from pullpush.config import Config
 from pullpush.errors import ConfigError
@@ -22,7 +21,6 @@ from pullpush.shuffle.shard_index import Batch, ShardHeader, compute_index_id, e
 from pullpush.shuffle.slots import list_slots
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
-from pullpush.transport.sockets import is_listening
 
 
 class IndexSummary(Struct, frozen=True):
@@ -37,11 +35,19 @@ class IndexSummary(Struct, frozen=True):
 
 
 def index_samples(
-    config: Config, copy_directory: Path, index_path: Path, max_missing: float, progress: Progress, *, offline: bool
+    config: Config,
+    copy_directory: Path,
+    index_path: Path,
+    max_missing: float,
+    progress: Progress,
+    *,
+    offline: bool,
+    exclusions: Collection[int | str] = (),
 ) -> IndexSummary:
     """Updates the index file and, unless `offline`, starts a new shuffle.
 
-    A shard may lack the fraction `max_missing` of its samples.
+    A shard may lack the fraction `max_missing` of its samples. `exclusions` are the indices and hosts that the run has
+    drained or revoked.
     """
     if len(set(config.shard_sizes)) > 1:
         raise ConfigError(
@@ -49,7 +55,7 @@ def index_samples(
         )
     host_sites = dict(zip(config.worker_hosts, config.worker_sites, strict=True))
     class_names = list_class_names(copy_directory, host_sites)
-    unused_workers = _list_unused_workers(config, offline=offline)
+    unused_workers = _list_unused_workers(config, exclusions)
     workers = [worker for worker in range(config.worker_count) if worker not in unused_workers]
     with contextlib.closing(SampleIndex(index_path)) as index:
         task = progress.add_task("Indexing", total=None)
@@ -79,13 +85,9 @@ def index_samples(
     return IndexSummary(sum(sample_counts.values()), len(class_names), hashed_count, assigned_count)
 
 
-def _list_unused_workers(config: Config, *, offline: bool) -> list[int]:
+def _list_unused_workers(config: Config, exclusions: Collection[int | str]) -> list[int]:
     """Returns the indices that are drained or whose listed host is revoked. Raises ConfigError if there is no other."""
-    revocations = {*read_revocations(config), *config.revoked_hosts, *config.revoked_workers}
-    if not offline and any(map(is_listening, config.get_servers("coordinator"))):
-        with Client(config) as client:
-            if roster := client.get_membership().roster:
-                revocations.update(roster.drained_indices, client.get_revocations())
+    revocations = {*read_revocations(config), *config.revoked_hosts, *config.revoked_workers, *exclusions}
     workers = [worker for worker, host in enumerate(config.worker_hosts) if {worker, host} & revocations]
     if len(workers) == config.worker_count:
         raise ConfigError(f"{config.path} has only revoked and drained worker hosts, so no host could send its samples")
