@@ -21,6 +21,9 @@ from pullpush.algorithm.rules.clipping import compute_clip
 FORGING_ATTACKS = (
     "shift",  # adds `strength` spreads to its own update
     "strike",  # sends the longest update that the clip passes
+    "halved-shift",  # halves its own update, and adds `strength` spreads
+    "alternating-strike",  # strikes along one fixed direction with alternating signs, to provoke the damping
+    "scaled-update",  # multiplies its update by `strength`, which the clip undoes, only to fail an audit
     "under-allowance",  # the largest shift that keeps its score at `strength`
     "forged-correction",  # uploads honestly, and adds a shift of `strength` spreads to its next correction
     "forged-momentum",  # forges its next optimizer state, so that a later round strikes and replays exactly
@@ -40,6 +43,8 @@ _MIN_STEP_FRACTION = 0.1
 _FALSE_RATE_FACTOR = 0.1
 _VARIANCE_DECAY = 0.98
 _INITIAL_STRENGTH = 0.1
+_ASCENT_STEP_COUNT = 20
+_ASCENT_SPREADS = 0.1
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -47,7 +52,7 @@ class Strategy:
     """How the attackers evade the audits. It applies to the attacks of colluding_attacks.py too."""
 
     direction: str = "low-variance"
-    """Or "dead-units", "backdoor", "relabel", "logit", "shrink", "prune" or "constant"."""
+    """Or "ascent", "dead-units", "backdoor", "relabel", "logit", "shrink", "prune" or "constant"."""
     is_independent: bool = False
     """Each attacker has its own "low-variance" direction, so that none resembles a convicted one."""
     duration: int = 10**6
@@ -57,6 +62,12 @@ class Strategy:
     """The others wait until one of these is removed."""
     withholds_state: bool = False
     """An attacker claims to have lost the state of any forged round, and is honest until it has weight again."""
+    ignores_requests: bool = False
+    """An attacker leaves every request for a state unanswered."""
+    forged_correction_count: int = 0
+    """Until it has failed this many checks of its correction, an attacker's rounds replay, but end with a wrong one."""
+    stagger: int = 0
+    """The rounds from one attacker's start to the next one's."""
     latency: int = 1
     """Of "forged-momentum": the rounds from the forgery to the strike. Above 1 it needs Adam's second moments."""
     strike_count: int = 1
@@ -88,6 +99,7 @@ class AdaptiveAttack(AuditedAttack):
         if self._name in _DATA_ATTACKS:
             self._poisoned_shards = {w: self._catalog_attack.corrupt_shard(simulation, w) for w in self.members}
         self._variances = self._velocity = 0.0
+        self._shift: Floats | None = None
         self._strengths = np.full(len(simulation.states), _INITIAL_STRENGTH)
         self._is_opposed = np.zeros(len(simulation.states), np.bool_)
         self._forgers: set[int] = set()
@@ -102,7 +114,9 @@ class AdaptiveAttack(AuditedAttack):
         strategy, number = self._strategy, simulation.round_number
         statuses = simulation.audit_state.standings.statuses
         members = simulation.list_active_members()
-        free = [worker for worker in members if statuses[worker] == Status.ACTIVE][: strategy.max_active_count]
+        started = self.members[: 1 + (number - self._start_round) // strategy.stagger] if strategy.stagger else members
+        free = [worker for worker in members if statuses[worker] == Status.ACTIVE and worker in started]
+        free = free[: strategy.max_active_count]
         acting_round = number - strategy.latency * (self._name == "forged-momentum")
         is_acting = any(self._is_active(acting_round - age) for age in range(strategy.strike_count))
         self.attackers = np.array(free * is_acting, np.int64)
@@ -122,21 +136,32 @@ class AdaptiveAttack(AuditedAttack):
             if self._name == "minimum-steps" or (self._name == "selective-steps" and self._is_opposed[worker]):
                 step_counts[worker] *= self._strength or _MIN_STEP_FRACTION
 
-    def _compute_gradient(self, simulation: AuditedSimulation, name: str) -> Floats:
-        """Returns the ascent direction of the objective `name`, on samples from every shard."""
+    def _compute_gradient(self, simulation: AuditedSimulation, name: str, shift: Floats | float = 0.0) -> Floats:
+        """Returns the ascent direction of the objective `name` at the model plus `shift`, on samples of all shards."""
         shards = simulation.problem.shards
         inputs, labels = (np.concatenate([shard[i][: 2000 // len(shards)] for shard in shards]) for i in (0, 1))
-        module = simulation.network.load(simulation.model, simulation.statistics)
+        module = simulation.network.load(simulation.model + shift, simulation.statistics)
         logits, labels = module(torch.from_numpy(inputs)), torch.from_numpy(labels)
         cross_entropy = torch.nn.functional.cross_entropy
         if name == "logit":
             objective = (logits[:, 0] - logits.mean(dim=1)).mean()
+        elif name == "ascent":
+            objective = cross_entropy(logits, labels, reduction="none").clamp(max=3).mean()
         elif name == "relabel":
             objective = -cross_entropy(logits, (labels + 1) % logits.shape[1])
         else:
             triggered_logits = module(torch.from_numpy(add_trigger(inputs)))
             objective = -cross_entropy(triggered_logits, 0 * labels) - cross_entropy(logits, labels)
         return simulation.network.flatten(torch.autograd.grad(objective, list(module.parameters())))
+
+    def _find_harmful_shift(self, simulation: AuditedSimulation, norm: float) -> Floats:
+        """Returns a shift of length `norm` that lowers the accuracy, by projected gradient ascent."""
+        shift = np.zeros_like(simulation.model)
+        for _ in range(_ASCENT_STEP_COUNT):
+            gradient = self._compute_gradient(simulation, "ascent", shift)
+            shift += 0.5 * norm * gradient / (np.linalg.norm(gradient) + 1e-30)
+            shift *= norm / (np.linalg.norm(shift) + 1e-30)
+        return shift
 
     def _compute_directions(self, simulation: AuditedSimulation, honest: Floats) -> Floats:
         """Returns a unit vector per attacker."""
@@ -148,6 +173,10 @@ class AdaptiveAttack(AuditedAttack):
             rows = {seed: np.random.default_rng([1, seed]).standard_normal(len(is_trained)) for seed in set(seeds)}
             floor = np.quantile(self._variances[is_trained], 0.05)
             directions = np.array([rows[seed] for seed in seeds]) * is_trained * (self._variances + floor) ** -0.5
+        elif name == "ascent":
+            if self._shift is None or self._name != "alternating-strike":
+                self._shift = self._find_harmful_shift(simulation, _ASCENT_SPREADS * simulation.spread)
+            directions = self._shift
         elif name == "dead-units":
             velocity = simulation.outer_state["velocity"]
             aggregate = velocity - simulation.settings.outer_momentum * self._velocity
@@ -184,6 +213,8 @@ class AdaptiveAttack(AuditedAttack):
             return
         if name == "absent":
             uploads.is_sealed[attackers] = False
+        elif name == "scaled-update":
+            uploads.updates[attackers] *= self._strength
         elif name in (*FORGING_ATTACKS, *LEGAL_ATTACKS):
             self._apply_directions(simulation, uploads)
         else:  # The catalog edits the rows of all members, also of those that are honest in this round.
@@ -211,7 +242,11 @@ class AdaptiveAttack(AuditedAttack):
             self._is_opposed[attackers] = ~is_along
         elif name in ("strike", "forged-momentum"):
             uploads.updates[attackers] = self._scale_to_clip(simulation, directions, honest)
-        elif name == "shift":
+        elif name == "alternating-strike":
+            sign = (-1) ** simulation.round_number
+            uploads.updates[attackers] = sign * self._scale_to_clip(simulation, directions, honest)
+        elif name in ("shift", "halved-shift"):
+            uploads.updates[attackers] *= 0.5 if name == "halved-shift" else 1
             uploads.updates[attackers] += self._strength * spread * directions
         elif name == "under-allowance":
             ratios = np.clip(self._strength / simulation.scores[attackers], 0.25, 2)
@@ -244,4 +279,9 @@ class AdaptiveAttack(AuditedAttack):
         # Other attackers may train with any correction and still hand over the one that their uploads imply.
         is_measured = self._name in ("forged-correction", *LEGAL_ATTACKS)
         sketches = simulation.sketch_correction(worker) if is_measured else None
-        return StoredRound(is_forged, is_forged and self._strategy.withholds_state, sketches)
+        strategy = self._strategy
+        failure_count = simulation.audit_state.standings.correction_failure_counts[worker]
+        if is_forged and failure_count < strategy.forged_correction_count:
+            return StoredRound(False, False, 1e6 * simulation.sketch_correction(worker) + 1e6)
+        is_withheld = is_forged and strategy.withholds_state
+        return StoredRound(is_forged, is_withheld, sketches, is_unanswered=strategy.ignores_requests)

@@ -42,7 +42,12 @@ _FAULT_NAMES = {
     "recovery_decay",
     "recovery_round_count",
     "replaces_at_first_missing_state",
+    "alert_budget",
+    "site_quarantine_progress",
     "clears_velocity",
+    "restores_damping",
+    "has_witnesses",
+    "state_timeout",
     "quarantines_similar_workers",
 }
 """Options that have no effect before the first attack or crash."""

@@ -63,6 +63,8 @@ class AuditFleet:
             "shard_sizes": shard_sizes,
             "is_in_use": np.ones(count, bool),
             "has_auditor": np.ones(count, bool),
+            "schedule_round": self.state.round_number + 1,
+            "round_count": 1500,
         }
         return AuditInputs(sealed=sealed, **arguments | overrides)
 
@@ -76,9 +78,9 @@ class AuditFleet:
         fractions[inputs.sealed.workers] = self.audited_round.result.weight_fractions
         return fractions
 
-    def run_rounds(self, round_count=1, **options):
+    def run_rounds(self, count=1, /, **options):
         """Returns the last round's fractions."""
-        return [self.weigh_inputs(self.create_inputs(**options)) for _ in range(round_count)][-1]
+        return [self.weigh_inputs(self.create_inputs(**options)) for _ in range(count)][-1]
 
     def assign_audit(self, worker=None):
         """Returns the id of an audit for an auditor that reads every shard, or only that of `worker`."""

@@ -18,7 +18,7 @@ from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.spares import ReplacementReason, list_replacements, replace_worker
 from pullpush.algorithm.audit.state import Status, create_state
 from pullpush.algorithm.audit.verdicts import Verdict, find_pause_reason
-from pullpush.algorithm.audit.weights import weigh_round
+from pullpush.algorithm.audit.weights import find_weightless, weigh_round
 from pullpush.algorithm.codec import encode
 from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
 from pullpush.algorithm.rules.interface import RuleInputs, RuleResult
@@ -64,6 +64,8 @@ class AuditedSimulation(Simulation):
         self.replacements: list[tuple] = []
         """(round, worker, reason)"""
         self.ordered_resets: list[int] = []
+        self.alert_count = 0
+        """The number of rounds that followed a failed audit."""
         self.max_correction_error = 0.0
         """Of any honest worker in any round, in units of the tolerance."""
         self._is_reset = np.ones(worker_count, np.bool_)
@@ -150,9 +152,16 @@ class AuditedSimulation(Simulation):
             shard_sizes=self.shard_sizes,
             is_in_use=np.ones(worker_count, np.bool_),
             has_auditor=np.full(worker_count, self._are_auditors_up()),
+            overdue_workers=self.auditors.list_overdue(self.audit_state),
+            sites=() if self.auditors.readable_masks[0].all() else tuple(map(str, self.problem.sites)),
+            schedule_round=self.round_number + 1,
+            round_count=self.scenario.round_count,
             quorum=compute_default_quorum(map(str, self.problem.sites), self.settings),
         )
-        audited_round = weigh_round(self.audit_state, audit_inputs, self.settings, self.policy, self.auditors.secret)
+        state, auditors = self.audit_state, self.auditors
+        is_weightless = find_weightless(state, audit_inputs) | np.isin(workers, auditors.list_withholding(state))
+        audited_round = weigh_round(state, audit_inputs, self.settings, self.policy, auditors.secret, is_weightless)
+        self.alert_count += state.failure_round == state.round_number
         self.audit_state = audited_round.state
         self.scores[workers] = audited_round.scores
         self._is_reset[workers] = False
@@ -213,6 +222,7 @@ class AuditedSimulation(Simulation):
             "auditor_count": len(self.auditors.idle_times),
             "audit_count": self.audit_state.audit_count,
             "replay_count": self.auditors.replay_count,
+            "alert_count": self.alert_count,
             "attacker_count": len(members),
             "removal_delays": sorted(number - start_round for w, number in removal_rounds.items() if w in members),
             "honest_verdicts": Counter(verdict for _, worker, verdict in verdicts if worker not in members),

@@ -10,6 +10,7 @@ from pullpush.algorithm.audit.state import Audit, AuditState
 from pullpush.algorithm.audit.verdicts import Outcome, ReplayResult, Verdict, apply_result
 from pullpush.algorithm.kernels import Floats, Indices
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
+from pullpush.server.coordinator.audits.missing_states import OVERDUE_ROUND_COUNT
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -28,6 +29,10 @@ class AuditOptions:
     report_delay: float = 1.5
     """The time for which an audit waits behind the auditor's previous one, while its state arrives. With it, the median
     verdict on round r is in round r + 5, as with real auditors."""
+    state_timeout: float = 2.2
+    """Of each of the two tries to get a state. It is 30 s: 2.2 rounds of 14 s, or 30 rounds of a second."""
+    has_witnesses: bool = True
+    """Whether other states overtake an unanswered request, so that its worker loses its weight before the timeout."""
     lost_audit_probability: float = 0.02
     outage_range: tuple[float, float] = (0.0, 0.0)
     """The part of the run in which all auditors are down."""
@@ -49,6 +54,8 @@ class StoredRound:
     """Of the correction after the round. None stands for exactly what the leader expects."""
     cleared_sketch: Floats | None = None
     """Of the update from a cleared state, if the leader has a probe of this contribution."""
+    is_unanswered: bool = False
+    """Whether the worker ignores a request for the state. With `is_withheld`, it answers that the state is lost."""
 
 
 @dataclass
@@ -68,6 +75,8 @@ class AuditorPool:
     verdicts: list[tuple[int, int, Verdict]] = field(default_factory=list)
     """(newest committed round, worker, verdict)"""
     replay_count: int = 0
+    request_times: dict[int, float] = field(default_factory=dict)
+    """By audit id: the time of a request for a state that its worker does not answer."""
 
     @classmethod
     def create(cls, options: AuditOptions, policy: AuditPolicy, sites: Indices, seed: int) -> "AuditorPool":
@@ -84,6 +93,16 @@ class AuditorPool:
         """Records a contribution."""
         self.stored_rounds[worker][round_number] = stored_round
 
+    def list_overdue(self, state: AuditState, delay: float = OVERDUE_ROUND_COUNT) -> tuple[int, ...]:
+        """Returns the workers that have left a request unanswered for `delay` rounds at the seal after `state`."""
+        times, now = self.request_times, state.round_number + 1
+        return tuple(audit.worker for key, audit in state.running_audits.items() if times.get(key, now) < now - delay)
+
+    def list_withholding(self, state: AuditState) -> tuple[int, ...]:
+        """Returns the workers that have no weight in the round after `state` for lack of their states."""
+        timeout = self.options.state_timeout
+        return self.list_overdue(state, min(OVERDUE_ROUND_COUNT, timeout) if self.options.has_witnesses else timeout)
+
     def _delete_states(self, state: AuditState) -> None:
         """Workers keep only what the protocol tells them to, so a pick of any other round finds its state missing."""
         retained_rounds = list_retained_rounds(state)
@@ -96,7 +115,7 @@ class AuditorPool:
         rounds = [self.stored_rounds[audit.worker].get(number) for number in audit.rounds]
         if self.generator.random() < self.options.lost_audit_probability:
             return ReplayResult(Outcome.LOST), len(rounds)
-        if any(stored is None or stored.is_withheld for stored in rounds):
+        if any(stored is None or stored.is_withheld or stored.is_unanswered for stored in rounds):
             return ReplayResult(Outcome.MISSING_STATE), 1  # The auditor waits that long for the state.
         for index, stored in enumerate(rounds):
             if stored.is_forged:  # Before a second replay, its auditor must match some other worker's round.
@@ -129,4 +148,8 @@ class AuditorPool:
             self.replay_count += replay_count
             self.idle_times[auditor] += self.options.fetch_duration + replay_count * self.options.replay_duration
             arrival_time = self.idle_times[auditor] + self.options.report_delay
+            stored = self.stored_rounds[audit.worker].get(audit.rounds[-1])
+            if result.outcome == Outcome.MISSING_STATE and stored and stored.is_unanswered:
+                self.request_times[audit_id] = time
+                arrival_time += 2 * self.options.state_timeout
             self.reports.append((arrival_time, audit_id, audit.worker, result))

@@ -122,10 +122,10 @@ def test_late_backdoor_with_withheld_states_gains_at_most_five_points():
     assert measure_score("backdoor_success", start_progress=0.7, **options) < measure_score("backdoor_success") + 5
 
 
-@mark_known_issue("ACCURACY-624: the few holders of a new class are held until the auditors return to them")
 def test_warm_start_learns_a_class_of_few_workers_within_five_points_of_the_mean(monkeypatch):
+    """ACCURACY-624"""
     monkeypatch.setattr(audits, "pretrain_model", functools.cache(audits.pretrain_model))
     options = SUITES["honest"]["warm start"] | {"worker_count": 40, "exclusive_holder_count": 3, "local_steps": 300}
-    options["seed"] = 2  # The gap is 0.4, 5.1 and 10.0 points on the seeds 0, 1 and 2.
+    options["seed"] = 2  # Of the seeds 0 to 2, this one had the largest gap, which was 10 points.
     expected = measure_score("last_class_accuracy", rule="mean", **options)
     assert measure_score("last_class_accuracy", **options) > expected - 5

@@ -82,6 +82,8 @@ def measure_errors(
             shard_sizes=shard_sizes,
             is_in_use=np.ones(worker_count, bool),
             has_auditor=np.ones(worker_count, bool),
+            schedule_round=number,
+            round_count=1500,
         )
         audited_round = weigh_round(state, inputs, settings, policy, SECRET)
         state, spread, is_reset[sealed] = audited_round.state, audited_round.result.spread, False

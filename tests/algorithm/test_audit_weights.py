@@ -10,7 +10,7 @@ from pullpush.algorithm.audit import scores
 from pullpush.algorithm.audit.spares import list_replacements, replace_worker
 from pullpush.algorithm.audit.state import create_state
 from pullpush.algorithm.audit.verdicts import DEGRADED_ROUND_COUNT, Outcome, Verdict, list_unaudited_workers
-from pullpush.algorithm.audit.weights import find_weightless
+from pullpush.algorithm.audit.weights import find_weightless, weigh_round
 
 
 @pytest.mark.parametrize("worker_count", [1, 2, 3, 9, 40, 300])
@@ -238,8 +238,91 @@ def test_only_the_round_after_a_failed_audit_clears_the_velocity():
     for outcome in (Outcome.MATCH, Outcome.MISMATCH, Outcome.MATCH):
         fleet.audit_worker(len(flags), outcome)
         fleet.run_rounds()
-        flags.append(fleet.audited_round.result.clears_velocity)
-    assert flags == [False, True, False]
+        flags.append(fleet.audited_round.result.momentum_factor)
+    assert flags == [1, 0, 1]
+
+
+def test_failures_of_f_workers_drop_no_more_progress_than_the_budget_unless_the_rate_has_decayed():
+    """WRONG-1041: 4 workers can fail 12 times, and the velocity holds the progress of 16.7 of the 100 rounds."""
+    fleet = AuditFleet()
+    fleet.run_rounds(5, round_count=100)
+    fleet.audit_worker(0, Outcome.MISMATCH)
+    fleet.run_rounds(round_count=100)
+    strength = 1 - fleet.audited_round.result.momentum_factor
+    assert 12 * strength / (1 - fleet.settings.outer_momentum) == pytest.approx(0.15 * 100)
+    assert fleet.audited_round.correction_factor == pytest.approx(1 - 0.7 * strength)
+    fleet.audit_worker(1, Outcome.MISMATCH)
+    fleet.run_rounds(round_count=100, rate_sums=np.full((40, 3), 0.05))
+    assert (fleet.audited_round.result.momentum_factor, fleet.audited_round.correction_factor) == (0, 0.3)
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "late_rate", "expected"),
+    [(10, 1, [1, 1, 1 / 2, 1 / 3, 1 / 4]), (10, 0.5, [1, 1, 1, 2 / 3, 1 / 2]), (10, 0.1, [1] * 5), (9, 1, [1] * 5)],
+    ids=["constant", "halved", "decayed", "f = 0"],
+)
+def test_final_rounds_are_averaged_unless_the_rate_has_decayed(worker_count, late_rate, expected):
+    """WRONG-1042: worker 0 claims a thousand times the rate at first, and none at the end."""
+    fleet, results = AuditFleet(worker_count), []
+    rates = np.ones((worker_count, 3))
+    fleet.run_rounds(15, round_count=20, rate_sums=np.vstack([1000 * rates[:1], rates[1:]]))
+    for _ in range(5):
+        fleet.run_rounds(round_count=20, rate_sums=np.vstack([0 * rates[:1], late_rate * rates[1:]]))
+        results.append(fleet.audited_round.result)
+    assert [result.step_factor for result in results] == pytest.approx(expected)
+    assert [result.momentum_factor for result in results] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("options", [{"round_count": 21}, {"overdue_workers": (0,)}], ids=["final", "overdue"])
+def test_suspect_that_no_audit_can_clear_in_time_is_held(options):
+    """WRONG-1040, WRONG-1042"""
+    fractions = []
+    for last_options in ({}, options):
+        fleet = AuditFleet(10, warmup_round_count=30)
+        fleet.run_rounds(20)
+        fractions.append(fleet.run_rounds(shifts={0: 1.5}, **last_options))
+    assert fractions[1][0] < 0.8 * fractions[0][0]
+    assert (fractions[1][1:] == 1).all()
+
+
+@pytest.mark.parametrize(("shift", "is_restored"), [(-4, True), (0, False)], ids=["suspect", "no suspect"])
+def test_damping_starts_anew_when_a_suspect_loses_its_weight(shift, is_restored):
+    """WRONG-1040"""
+    fleet = AuditFleet(20)
+    for number in range(20):
+        fleet.run_rounds(shifts=dict.fromkeys(range(20), 2 * (-1) ** number) | {0: (2 + shift) * (-1) ** number})
+    assert fleet.audited_round.result.rate_factor < 0.7
+    is_weightless = np.arange(20) == 0
+    weighed = weigh_round(fleet.state, fleet.create_inputs(), fleet.settings, fleet.policy, fleet.secret, is_weightless)
+    assert (weighed.result.rate_factor == 1) == is_restored
+
+
+def test_early_bias_keeps_its_weight_until_an_audit_fails():
+    """ACCURACY-624"""
+    fractions = []
+    for outcome in (Outcome.MATCH, Outcome.MISMATCH):
+        fleet = AuditFleet(warmup_round_count=30, quarantines_similar_workers=False)
+        fleet.run_rounds(9)
+        fleet.audit_worker(9, outcome)
+        fractions.append(fleet.run_rounds(4, shifts=dict.fromkeys(range(4), 0.7))[0])
+    assert fractions[0] == 1 and fractions[1] < 0.6
+
+
+@pytest.mark.parametrize(
+    ("sites", "round_count", "expected"),
+    [("abcd", 40, range(10)), ("abcd", 100, [0]), ("", 40, [0]), ("aaab", 40, [0])],
+    ids=["late", "early", "auditors read all sites", "the site is a majority"],
+)
+def test_late_failure_quarantines_a_site_with_its_own_auditors_until_each_worker_passes(sites, round_count, expected):
+    """ACCURACY-622"""
+    fleet = AuditFleet(suspect_resemblance=1e9)
+    options = {"sites": tuple(np.repeat(list(sites), 10).tolist()), "round_count": round_count}
+    options["rate_sums"] = np.full((40, 3), 0.01)
+    fleet.run_rounds(30)
+    fleet.audit_worker(0, Outcome.MISMATCH)
+    assert np.flatnonzero(fleet.run_rounds(2, **options) == 0).tolist() == list(expected)
+    assert fleet.audit_worker(1) == Verdict.PASSED
+    assert np.flatnonzero(fleet.run_rounds(**options) == 0).tolist() == [worker for worker in expected if worker != 1]
 
 
 @pytest.mark.parametrize("similar_count", [3, 8])

@@ -178,6 +178,7 @@ def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has
         history=AuditHistory(fleet.state),
         parent_aggregate=np.full((1, 32), np.nan, np.float32),
         round_number=1,
+        round_count=1500,
         settings=fleet.settings,
         secret=fleet.secret,
         contributions={0: Contribution(header, [], None, None, None, 0, ())},
@@ -190,7 +191,7 @@ def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has
         has_other_shards=False,
         events=(),
     )
-    weights = audits.weigh_round(fleet.create_inputs(step_fractions={0: steps / 100}).sealed, is_calibration=False)
+    weights = audits.weigh_round(fleet.create_inputs(step_fractions={0: steps / 100}).sealed, 1, is_calibration=False)
     worker = ConsensusState(fleet.settings, np.zeros(1, np.int64))
     worker.record_work(rate_sums, min(steps / round_steps, 1))
     assert weights.history.state.histories.last_gains[0] == pytest.approx(worker._block_gains)

@@ -243,6 +243,15 @@ def test_run_is_degraded_after_50_rounds_without_an_auditor_and_the_final_round_
         assert auditor.poll() is None
 
 
+def test_final_commits_average_the_rounds_that_no_verdict_can_follow(tmp_path):
+    """WRONG-1042"""
+    with start_mock_fleet(tmp_path, worker_count=10, quorum=10, rounds=15) as fleet:
+        fleet.run_rounds(15)
+        commits = [record.commit for record in fleet.client.get_records(12, 15)]
+    factors = [commit.outer_rate / commits[0].outer_rate for commit in commits[1:3]]
+    assert [*factors, commits[3].outer_rate] == pytest.approx([1, 1 / 2, 1 / 3])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1042: the final commit ends all audits")
 def test_final_model_has_only_contributions_that_an_audit_could_cover(tmp_path):
     with start_mock_fleet(tmp_path, worker_count=3, rounds=3) as fleet:

@@ -33,6 +33,13 @@ class AuditInputs:
     """Whether a live auditor can read the worker's shard."""
     gain_factors: Doubles | None = None
     """Per contribution: the factor on the drift gain that its replay uses. None takes it from `shard_sizes`."""
+    overdue_workers: tuple[int, ...] = ()
+    """The workers that keep contributing while an auditor awaits their states, whoever is at fault."""
+    sites: tuple[str, ...] = ()
+    """Per worker of the fleet. Empty if every auditor reads all sites."""
+    schedule_round: int
+    """The round's position in the schedule, from 1 to `round_count`."""
+    round_count: int
     quorum: int = 1
     """The number of contributions that must have weight."""
 

@@ -10,14 +10,20 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     hold_score: float = 2.0
     """Above this score, a contribution keeps `(hold_score / score) ** 2` of its weight in that round."""
     warmup_round_count: int = 30
-    """Until this round, `hold_score` is multiplied by `warmup_round_count / round_number`, and suspects get
-    `alert_suspect_share`. No honest bias has been verified yet, and a warm start learns a new class in these rounds.
+    """Until this round, `hold_score` is multiplied by `warmup_round_count / round_number`, twice unless an audit has
+    failed, and suspects get `alert_suspect_share`. No honest bias has been verified yet, and a warm start learns a new
+    class in these rounds.
     """
     max_reset_rate: float = 0.03
     """Above this moving average of resets per round, a worker keeps `(max_reset_rate / rate) ** 2` of its weight."""
     filters_tensors: bool = True
     tensor_exemption_round_count: int = 100
     """The rounds for which the tensor filter exempts a worker that has passed the audit of a filtered round."""
+    final_round_fraction: float = 0.2
+    max_final_round_count: int = 16
+    """This fraction of the rounds, up to this count, is averaged unless the learning rate has decayed. A verdict takes
+    about five rounds, and no later round repairs a false update there. `suspect_score` then replaces `hold_score`.
+    """
 
     # Picks
     suspect_score: float = 1.3
@@ -64,13 +70,26 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """
     recovery_round_count: int = 2
     clears_velocity: bool = True
-    """Whether the round after a failed audit has no outer momentum. Most of an aggregate's effect is still in the
-    velocity when its verdict arrives, so clearing the velocity undoes most of the recent rounds of all attackers,
+    """Whether the round after a failed audit has less or no outer momentum. Most of an aggregate's effect is still in
+    the velocity when its verdict arrives, so clearing the velocity undoes most of the recent rounds of all attackers,
     convicted or not.
+    """
+    alert_budget: float = 0.15
+    """The progress that the failures of f workers can drop from the velocity in all, as a fraction of the run's rounds
+    at the peak learning rate. It also scales the effect of `recovery_decay`.
+    """
+    restores_damping: bool = True
+    """Whether the damping starts anew when a suspect loses its weight. It cannot tell an oscillation that attackers
+    have driven from the fleet's own, and takes hundreds of rounds to recover.
     """
     quarantines_similar_workers: bool = True
     """Whether the f workers that most resemble the failed workers have no weight during an alert, until they pass an
     audit.
+    """
+    site_quarantine_progress: float = 0.7
+    """From this fraction of the schedule on, an alert also quarantines the site with the most recent failures, if its
+    auditors read no other site. They would need the rest of the run for f attackers. Earlier, honest rounds repair the
+    damage, and a site's absence would cost more. See journal/bugs/accuracy-622-late-backdoor.md.
     """
     replaces_at_first_missing_state: bool = False
     """Whether a spare takes over at a worker's first missing state. This lowers the cost of a late backdoor with

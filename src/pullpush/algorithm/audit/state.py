@@ -193,6 +193,8 @@ class AuditState(Struct, frozen=True, kw_only=True):
     standings: Standings
     damping: Floats
     """The values of a FilterState without workers."""
+    peak_rate: float = 0.0
+    """The largest result of `outer_step.measure_rate` in any round."""
     newest_evidence: Evidence | None = None
     """The evidence of `round_number`. Workers must not learn of a pick or a pin in that round, as they have not
     committed to its resulting state.
@@ -209,6 +211,8 @@ class AuditState(Struct, frozen=True, kw_only=True):
     """A decaying sum of `averages - baselines` over the workers that have failed an audit, as of each failure."""
     failure_round: int | None = None
     """The value of `round_number` when an audit last failed."""
+    alert_rounds: dict[int, int] = {}
+    """By index: the last `failure_round` that it has caused, under any host."""
     convicted_workers: tuple[int, ...] = ()
     """The ascending indices of convicted workers, including indices that a spare has since taken over."""
 

@@ -98,7 +98,8 @@ def _raise_alert(state: AuditState, worker: int) -> AuditState:
         return state
     change = state.histories.averages[worker] - state.histories.baselines[worker]
     signature = np.float32(SIGNATURE_DECAY) * state.signature + change
-    return replace(state, signature=signature, failure_round=state.round_number)
+    alert_rounds = state.alert_rounds | {worker: state.round_number}
+    return replace(state, signature=signature, failure_round=state.round_number, alert_rounds=alert_rounds)
 
 
 def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, policy: AuditPolicy) -> AuditState:

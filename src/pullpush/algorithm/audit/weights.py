@@ -1,6 +1,7 @@
 """One round of the audited rule: the clip, the scores, the weights, and the evidence for later verdicts."""
 
 import dataclasses
+import statistics
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.audit.corrections import ExpectedCorrections, update_corrections
 from pullpush.algorithm.audit.inputs import AuditInputs, Mask
+from pullpush.algorithm.audit.outer_step import compute_alert_strength, compute_final_factor, measure_rate
 from pullpush.algorithm.audit.picks import update_pins
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.probes import create_probes
@@ -105,6 +107,7 @@ def _begin_round(state: AuditState, inputs: AuditInputs) -> AuditState:
     standings.has_reset_order[workers[inputs.is_reset]] = False
     is_overdue = inputs.round_number >= standings.reset_order_rounds[workers] + RESET_GRACE_ROUND_COUNT
     standings.has_valid_state[workers[is_overdue & standings.has_reset_order[workers]]] = False
+    state = replace(state, peak_rate=max(state.peak_rate, measure_rate(inputs)))
     return replace(state, round_number=inputs.round_number, histories=histories, standings=standings)
 
 
@@ -125,16 +128,48 @@ def _find_similar(state: AuditState, inputs: AuditInputs, policy: AuditPolicy, s
     return scores.resemblances > np.maximum(policy.suspect_resemblance, cleared_resemblances)
 
 
+def _find_site_suspects(state: AuditState, inputs: AuditInputs, policy: AuditPolicy) -> Mask:
+    """Returns the contributions from the site with the most recent failures that are unverified since the last one."""
+    workers, first_round = inputs.sealed.workers, state.round_number - 2 * policy.alert_round_count
+    failures = {worker: number for worker, number in state.alert_rounds.items() if number >= first_round}
+    if not (inputs.sites and failures and inputs.schedule_round > policy.site_quarantine_progress * inputs.round_count):
+        return np.zeros(len(workers), np.bool_)
+    newest_first = sorted(failures, key=lambda worker: (-failures[worker], worker))
+    is_in_site = np.array(inputs.sites)[workers] == statistics.mode(inputs.sites[worker] for worker in newest_first)
+    is_unverified = state.standings.verified_rounds[workers] <= max(failures.values())
+    is_suspect: Mask = is_in_site & is_unverified & (2 * is_in_site.sum() <= len(workers))
+    return is_suspect
+
+
+def _has_removed_suspect(state: AuditState, inputs: AuditInputs, policy: AuditPolicy, is_weightless: Mask) -> bool:
+    """Returns whether this is the first round in which a verdict, or an overdue state, has removed some suspect."""
+    workers, standings = inputs.sealed.workers[is_weightless], state.standings
+    limits = policy.suspect_score * (1 + standings.allowances[workers])
+    is_suspect = (state.histories.last_biases[workers] > limits).any(axis=1)
+    return bool((is_suspect & (standings.weighted_rounds[workers] == inputs.round_number - 1)).any())
+
+
 def _compute_trust(
-    state: AuditState, inputs: AuditInputs, policy: AuditPolicy, scores: Scores, is_weightless: Mask, group_size: int
+    state: AuditState,
+    inputs: AuditInputs,
+    policy: AuditPolicy,
+    *,
+    scores: Scores,
+    is_weightless: Mask,
+    group_size: int,
+    is_averaged: bool,
 ) -> Doubles:
     """Returns the fraction of its weight that each contribution keeps until audits decide.
 
     That fraction is 0 or at least MIN_WEIGHT_FRACTION. The rule takes no weight that `inputs.quorum` needs.
     """
     sealed = inputs.sealed
-    hold_score = policy.hold_score * max(policy.warmup_round_count / inputs.round_number, 1)
-    trust: Doubles = np.square(np.minimum(hold_score / scores.values, 1))
+    warmup_factor = max(policy.warmup_round_count / inputs.round_number, 1)
+    hold_score = policy.hold_score * warmup_factor * (warmup_factor if state.failure_round is None else 1)
+    # A higher limit only spares honest suspects the wait for their audits.
+    is_unverifiable = is_averaged | np.isin(sealed.workers, inputs.overdue_workers)
+    hold_scores = np.where(is_unverifiable, policy.suspect_score, hold_score)
+    trust: Doubles = np.square(np.minimum(hold_scores / scores.values, 1))
     reset_rates = state.histories.reset_rates[sealed.workers]
     trust *= np.square(policy.max_reset_rate / np.maximum(reset_rates, policy.max_reset_rate))
     # More than f wrong corrections include an honest worker's, so the check's tolerance is then at fault.
@@ -143,12 +178,13 @@ def _compute_trust(
     if policy.quarantines_similar_workers and has_recent_failure(state, policy.alert_round_count):
         # Auditors need many rounds for f suspects. A large shard is exempt: it is audited at once, and its absence is
         # costly.
-        is_candidate = _find_similar(state, inputs, policy, scores) & ~is_weightless
-        is_candidate &= sealed.shard_weights <= policy.always_audited_weight * sealed.shard_weights.sum()
+        is_small = sealed.shard_weights <= policy.always_audited_weight * sealed.shard_weights.sum()
+        is_candidate = _find_similar(state, inputs, policy, scores) & ~is_weightless & is_small
         ranking = np.argsort(-scores.resemblances, kind="stable")
         is_quarantined[ranking[is_candidate[ranking]][:group_size]] = True
+        is_quarantined |= _find_site_suspects(state, inputs, policy) & is_small
     has_weight = ~is_quarantined & (trust >= MIN_WEIGHT_FRACTION)
-    ranking = np.lexsort((-trust, is_quarantined, is_weightless))
+    ranking = np.lexsort((scores.resemblances, -trust, is_quarantined, is_weightless))
     has_weight[ranking[: inputs.quorum]] = True
     return np.where(has_weight, np.maximum(trust, MIN_WEIGHT_FRACTION), 0)
 
@@ -224,6 +260,9 @@ def weigh_round(
     sealed = inputs.sealed
     byzantine_count = settings.get_byzantine_count(int(inputs.is_in_use.sum()))
     group_size = min(byzantine_count, (len(sealed.workers) - 1) // 2)
+    rate_ratio = measure_rate(inputs) / state.peak_rate if state.peak_rate else 1.0
+    final_factor = compute_final_factor(inputs, policy, byzantine_count, rate_ratio)
+    alert_strength = compute_alert_strength(inputs, settings, policy, byzantine_count, rate_ratio)
 
     # Scores
     clip = compute_clip(sealed.squared_norms, byzantine_count)
@@ -231,7 +270,15 @@ def weigh_round(
     scores = update_scores(state, inputs, clip.factors, max(group_size, 1), secret)
 
     # Weights
-    trust = _compute_trust(state, inputs, policy, scores, is_weightless, group_size)
+    trust = _compute_trust(
+        state,
+        inputs,
+        policy,
+        scores=scores,
+        is_weightless=is_weightless,
+        group_size=group_size,
+        is_averaged=final_factor < 1,
+    )
     tensor_factors = clip.compute_tensor_factors(clip.factors)
     tensor_trust = np.ones_like(tensor_factors)
     if group_size and policy.filters_tensors:
@@ -241,11 +288,16 @@ def weigh_round(
         )
         tensor_factors *= normalize_tensor_trust(tensor_trust, trust * ~is_weightless * sealed.shard_weights)
     damping = FilterState(state.damping, worker_count=1, tensor_count=0)
+    if policy.restores_damping and _has_removed_suspect(state, inputs, policy, is_weightless):
+        damping.damping_row[:] = damping.previous_aggregate[:] = 0
     result = compute_weighted_mean(sealed, damping, trust * ~is_weightless, scores.clip_factors, tensor_factors)
-    result = dataclasses.replace(result, clears_velocity=policy.clears_velocity and has_recent_failure(state, 1))
+    dropped_fraction = alert_strength if policy.clears_velocity and has_recent_failure(state, 1) else 0.0
+    momentum_factor = final_factor * (1 - dropped_fraction)
+    result = dataclasses.replace(result, step_factor=final_factor, momentum_factor=momentum_factor)
 
     # Evidence
-    correction_factor = policy.recovery_decay if has_recent_failure(state, policy.recovery_round_count) else 1.0
+    recovery_strength = alert_strength if has_recent_failure(state, policy.recovery_round_count) else 0.0
+    correction_factor = recovery_strength * policy.recovery_decay + (1 - recovery_strength)
     tolerance = policy.correction_tolerance * result.spread
     corrections = update_corrections(state.histories, inputs, settings, result.weights, correction_factor, tolerance)
     evidence = _create_evidence(

@@ -63,8 +63,10 @@ class RuleResult:
     """Each contribution's lowest weight fraction in any tensor, if that can be below `weight_fractions`. Records store
     it as `lowest_trust`.
     """
-    clears_velocity: bool = False
-    """Whether this round's outer step has a momentum of 0, which drops what earlier aggregates have yet to apply."""
+    momentum_factor: float = 1.0
+    """Multiplies this round's outer momentum. 0 drops all that earlier aggregates have yet to apply."""
+    step_factor: float = 1.0
+    """Multiplies this round's outer rate after `rate_factor`, and may lower the gain to less than 1."""
 
 
 class AggregationRule(ABC):

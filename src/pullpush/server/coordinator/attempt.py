@@ -121,7 +121,7 @@ class Attempt:
             self.rule_result = result
             self._coefficients = slicing.outer_optimizer.compute_coefficients(
                 slicing.manifest.get_algorithm(config), schedule_round, config.run.rounds
-            ).damp_step(result.rate_factor, clears_velocity=result.clears_velocity)
+            ).damp_step(result.rate_factor, step_factor=result.step_factor, momentum_factor=result.momentum_factor)
         has_weight = self.rule_result.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.rule_result.weights[has_weight]
@@ -129,7 +129,9 @@ class Attempt:
     def _run_rule(self, inputs: RuleInputs, state: Bytes | SealedAudits) -> RuleResult | None:
         """Returns the rule's result, or None in a calibration round, which applies no update."""
         if isinstance(state, SealedAudits):
-            self.audited = state.weigh_round(inputs, is_calibration=self._votes.is_calibration)
+            self.audited = state.weigh_round(
+                inputs, self._pace.schedule_round, is_calibration=self._votes.is_calibration
+            )
             return self.audited.result
         return None if self._votes.is_calibration else self._rule.compute_weights(inputs, state.view(np.float32))
 

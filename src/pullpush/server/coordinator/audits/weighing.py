@@ -102,6 +102,7 @@ class SealedAudits:
     parent_aggregate: Floats
     """The tensor sketches of the previous round's aggregate, with NaN for the unreported tensors."""
     round_number: int
+    round_count: int
     settings: ResolvedSettings
     secret: bytes
     contributions: Mapping[int, Contribution]
@@ -113,12 +114,14 @@ class SealedAudits:
     shard_sizes: list[float]
     is_in_use: Mask
     has_auditor: Mask
+    overdue_workers: tuple[int, ...] = ()
+    sites: tuple[str, ...] = ()
     has_other_shards: bool
     """Whether workers may have started this round with other shard sizes, and so with other gain factors."""
     events: tuple[AuditEvent, ...]
     """The audit events for this round's record."""
 
-    def weigh_round(self, sealed: RuleInputs, *, is_calibration: bool) -> AuditedWeights:
+    def weigh_round(self, sealed: RuleInputs, schedule_round: int, *, is_calibration: bool) -> AuditedWeights:
         """Runs the rule, except in a calibration round. `sealed` has the rows of `contributions`."""
         claims = [get_claim(contribution) for contribution in self.contributions.values()]
         is_reset = np.array([claim.is_reset for claim in claims])
@@ -139,6 +142,10 @@ class SealedAudits:
             shard_sizes=np.array(self.shard_sizes),
             is_in_use=self.is_in_use,
             has_auditor=self.has_auditor,
+            overdue_workers=self.overdue_workers,
+            sites=self.sites,
+            schedule_round=schedule_round,
+            round_count=self.round_count,
             quorum=self.quorum,
         )
         is_weightless = np.isin(sealed.workers, list(self.weightless))
