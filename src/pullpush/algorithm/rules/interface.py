@@ -63,6 +63,7 @@ class RuleResult:
     """Each contribution's lowest weight fraction in any tensor, if that can be below `weight_fractions`. Records store
     it as `lowest_trust`.
     """
+    clears_velocity: bool = False
     momentum_factor: float = 1.0
     """Multiplies this round's outer momentum. 0 drops all that earlier aggregates have yet to apply."""
     step_factor: float = 1.0
