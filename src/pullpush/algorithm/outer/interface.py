@@ -20,11 +20,13 @@ class OuterCoefficients(NamedTuple):
     """If not None, the round rebases these layers instead of making an outer step."""
 
     def damp_step(
-        self, factor: float, *, step_factor: float = 1.0, momentum_factor: float = 1.0
+        self, factor: float, *, step_factor: float = 1.0, momentum_factor: float = 1.0, clears_velocity: bool = False
     ) -> "OuterCoefficients":
         """Multiplies the rate by `factor`, but does not lower the gain `rate / (1 - momentum)` to less than 1."""
         rate = max(factor * self.rate, min(self.rate, 1 - self.momentum))
-        return self._replace(rate=step_factor * rate, momentum=momentum_factor * self.momentum)
+        return self._replace(
+            rate=step_factor * rate, momentum=0.0 if clears_velocity else momentum_factor * self.momentum
+        )
 
 
 class OuterOptimizer(ABC):
