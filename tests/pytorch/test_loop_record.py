@@ -107,10 +107,20 @@ def test_first_batch_of_a_restart_has_the_recorded_flags_and_modes(cluster, assi
     train_until(None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1157: the code sees the restored flags")
-@pytest.mark.parametrize("guard", ["epoch", "batch", "assignment"])
-def test_restart_runs_the_code_under_a_test_of_a_flag(cluster, guard):
-    """WRONG-1157"""
+RESTORED_FLAGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1157: it sees the restored flags")
+
+
+@pytest.mark.parametrize(
+    ("guard", "has_taken_batch"),
+    [
+        ("epoch", True),
+        ("assignment", True),
+        pytest.param("batch", True, marks=RESTORED_FLAGS),
+        pytest.param("epoch", False, marks=RESTORED_FLAGS),
+    ],
+)
+def test_restart_runs_the_code_under_a_test_of_a_flag(cluster, guard, has_taken_batch):
+    """WRONG-1157. Without `has_taken_batch`, the record is from the epoch before the restart's."""
 
     def train_until(stop_epoch):
         model, has_run = create_model(), False
@@ -126,10 +136,12 @@ def test_restart_runs_the_code_under_a_test_of_a_flag(cluster, guard):
         with Worker(model, optimizer, cluster.config.path, index=0, epochs=4) as worker:
             model[0].requires_grad_(False)
             for epoch, batches in worker.iterate_epochs([None]):
-                if epoch == stop_epoch:
-                    break
+                if epoch == stop_epoch and not has_taken_batch:
+                    return
                 has_run |= guard != "batch" and unfreeze_layer()
                 for step_count, _ in enumerate(batches):
+                    if epoch == stop_epoch:
+                        return
                     has_run |= unfreeze_layer()
                     assert has_run == (epoch >= 1) and step_count == worker.step_count
                     optimizer.step()
@@ -169,6 +181,29 @@ def test_restarts_in_and_after_the_unfreezing_epoch_keep_the_layer_trainable(tmp
     with start_cluster(tmp_path, create_model(), rounds=4, local_steps=2, algorithm=PLAIN_AVERAGE) as cluster:
         for stop_epoch in (1, 2, None):
             train_until(stop_epoch)
+
+
+@pytest.mark.parametrize("is_guarded", [False, True])
+def test_restarts_within_each_epoch_have_the_flags_and_modes_of_its_first_batch(cluster, is_guarded):
+    """The triggers of WRONG-1261 and WRONG-1267, for a record from the restart's own epoch."""
+
+    def train_until(stop_epoch):
+        model = create_model()
+        optimizer = torch.optim.SGD(model.parameters())
+        with Worker(model, optimizer, cluster.config.path, index=0, epochs=4) as worker:
+            for epoch, batches in worker.iterate_epochs([None]):
+                if epoch == 0:
+                    model[0].requires_grad_(False).eval()
+                elif epoch >= 2 and not model[0].weight.requires_grad if is_guarded else epoch == 2:
+                    model[0].requires_grad_(True).train()
+                for _ in batches:
+                    assert model[0].weight.requires_grad == model[0].training == (epoch >= 2)
+                    if epoch == stop_epoch:
+                        return
+                    optimizer.step()
+
+    for stop_epoch in (0, 1, 1, 2, 2, 3, None):
+        train_until(stop_epoch)
 
 
 def test_restart_that_lacks_an_added_group_is_refused(cluster):

@@ -59,6 +59,12 @@ class DataOrder:
         return self._cursor.position
 
     @property
+    def loader(self) -> object:
+        """The argument of `select_loader`."""
+        assert self._source is not None
+        return self._source.loader
+
+    @property
     def is_ahead(self) -> bool:
         """Whether the position is beyond the one that the next round's number implies."""
         return self.position > (self._past_step_count + self._run.local_steps) * self.batches_per_step

@@ -219,6 +219,8 @@ class Worker:
         """Leaves the run and detaches from the optimizer and the scheduler."""
         self._driver.close()
         self._local_round.close()
+        if self._loop_record:
+            self._loop_record.close()
         if self._ranks.is_first:
             self.array_worker.close()
 
@@ -290,6 +292,8 @@ class Worker:
         schedule_round = self.round.schedule_round
         self._local_round.pause(is_repeated=schedule_round not in self._length.list_epoch_starts())
         self._epoch = self._length.locate(schedule_round, "epoch")
+        if self._loop_record:
+            self._loop_record.begin_epoch(self._epoch)
         return self._epoch
 
     def prepare_batch(self) -> bool:
@@ -299,6 +303,8 @@ class Worker:
             if self._epoch not in (None, self._length.locate(current.schedule_round, "epoch")):
                 self._local_round.pause()
                 self._data.end_run_epoch()
+                if self._loop_record:
+                    self._loop_record.finish_epoch()
                 break
             if self._local_round.needs_batch(self._driver.is_round_over):
                 self._is_within_epoch = self._epoch is not None
@@ -314,6 +320,8 @@ class Worker:
 
     def take_batch(self) -> Any:
         """Returns the next batch. Call it after `prepare_batch`, once for each batch of a step."""
+        if self._loop_record and self.round:
+            self._loop_record.begin_batch(self.round.schedule_round)
         try:
             batch = self._local_round.take_batch()
         except Exception:
@@ -323,12 +331,13 @@ class Worker:
         return self._move_batch(batch) if self._move_batch else batch
 
     def restore_frozen_parameters(self) -> None:
-        """After a restart, restores the loop's changes of `requires_grad`. Does nothing after one round.
+        """After a restart, restores the loop's changes of `requires_grad`. Does nothing after one batch.
 
         A framework calls it again if the script's set-up code runs after the first `begin_epoch`.
         """
         if self._loop_record and self.round:
-            self._loop_record.restore_flags(self.round.schedule_round)
+            schedule_round = self.round.schedule_round
+            self._loop_record.restore_flags(schedule_round, self._length.locate(schedule_round, "epoch"))
 
     def _begin_first_round(self) -> None:
         if self._local_round.has_begun:
