@@ -20,7 +20,7 @@ No exact test exists for whether a script has changed a stream. The comparison m
 Restarting in every round would need no rule at all, but drops the prefetched batches each time. Only an audited worker with `on_round_start` does it. Without auditors, the comparison decides after that hook.
 
 `set_epoch` has two meanings, a seed and a curriculum's progress. Passing the run's epoch in place of the pass number would repeat an order whenever an epoch has several passes. The script's own call states which it means, so the worker wraps the method to see that call.
-This applies to a map-style dataset and its loader. A sampler's and a stream's argument is still the worker's, since nearly every distributed script calls `sampler.set_epoch` for the shuffle alone.
+This applies to a map-style dataset and its loader. It also applies to [a call of the script's own sampler at the top of an epoch](bugs/wrong-1054-stale-loader.md). A stream's argument is still the worker's.
 
 ## Cost
 
@@ -36,8 +36,8 @@ From an epoch's end to the next batch took 203, 164 and 79 ms, with two persiste
 
 ## The loop record
 
-A restart derives everything from the round, and four facts do not follow from it: the true position of a worker that is ahead, a batch that cannot be loaded, the parameters that earlier epochs froze or unfroze, and the bounds of the loop's clamps.
-Each rank stores them in `loops/` in the worker's directory, before a round's upload and only if they have changed. An ordinary loop writes nothing, and pays one pass over the parameters' flags in each round.
+A restart derives everything from the round, and five facts do not follow from it: the true position of a worker that is ahead, a batch that cannot be loaded, the parameters that earlier epochs froze or unfroze, [their other assignments](bugs/wrong-1057-omitted-epochs.md#other-assignments-of-earlier-epochs), and the bounds of the loop's clamps.
+Each rank stores them in `loops/` in the worker's directory, at an epoch's first batch and before a round's upload, and only if they have changed. An ordinary loop writes nothing, and pays one pass over the parameters' flags in each round.
 
 The commit would also serve a new host, but a hostile worker could then set what others train, and a position differs between workers. An auditor has neither, so an audited worker keeps no record, and its self-test refuses a script that would need the flags.
 The file is not synced. Losing it gives the behavior of earlier releases.

@@ -19,8 +19,11 @@ Two more cases had the same cause:
 
 Since a later fix, a stream is also reopened if the script changes a class attribute, a global variable or closure that its methods read, or a scalar in an object or dict that it holds.
 
-**What stays open.** A sampler's `set_epoch` still gets the pass number, because keeping the script's argument failed audits ([WRONG-1262](wrong-1262-sampler-epoch-fails-audits.md)).
-So does a stream's. Passing the script's epoch would need a new pass in each epoch, and a stream whose order ignores that argument would then never get past its first epoch's data. Nothing shows which kind a stream is.
+**A sampler's `set_epoch`.** Keeping the script's last argument had failed audits ([WRONG-1262](wrong-1262-sampler-epoch-fails-audits.md)), because a replay lacks earlier calls. A replay does run the top of its epoch, so a call there now decides all passes of that epoch, and no other call counts.
+Passes of one epoch then have the same order, as they would in plain PyTorch. The samplers of torch and of the frameworks only shuffle, and keep the pass number, as does any sampler in a run of one epoch.
+The Trainer's own call had gone to the generator that replaces its loader, and now reaches the loader.
+
+**What stays open.** A sampler gets the pass number in a loop without epochs, or if the script calls a method that it bound before the loop. So does a stream. Passing the script's epoch would need a new pass in each epoch, and a stream whose order ignores that argument would then never get past its first epoch's data. Nothing shows which kind a stream is.
 A stream with `allow_repeats` cannot return to its position, so a change still waits for its next pass. Each has an expected failure.
 
 [The design entry](../loader-changes.md) has the options, the costs and the limits.

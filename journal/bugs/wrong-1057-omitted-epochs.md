@@ -24,10 +24,32 @@ Following the first and the third is impossible. An epoch that ends inside a rou
 | Yield an epoch whose `==` is true for every skipped epoch | Not built. It runs only the first branch of an `elif`, and repeats what the commit already has, such as a reinitialization. |
 | **Restore them before that code** | Chosen. It applies only to the optimizer's parameters, because scripts guard `add_param_group` by `requires_grad`. A group that is still missing after a round is refused. |
 
+## Other assignments of earlier epochs
+
+[The recipes](../recipes.md) showed them again: after one kill, `if epoch == 1: dataset.noise = 0` was absent for the rest of the run.
+
+| Option | Result |
+|---|---|
+| Yield an `int` subclass that notes `==`, and repeat those epochs with one batch | `torch.load` refuses a checkpoint that holds such an epoch. A repeated `if epoch == 0` also truncates the script's log. |
+| Run the auditors' self-test in every run | It refuses scripts with any local state, and runs each epoch's validation and checkpoints before round 1. |
+| Restore the changed values before the top of the epoch | A guard such as `if not switched` then skips its other statements, which is WRONG-1157 again. |
+| Restore them after the top, whatever the record's age | It overrides an epoch that returns to the initial value, which is WRONG-1267 again. |
+| **Record them at each epoch's first batch, and restore them after the top** | Chosen, with two exact cases. |
+
+The earlier attempts lacked one fact: which epoch the record describes. If it is the restart's own, it has exactly the values that this epoch's first batch had, and no order needs guessing.
+If it is older, the restart observes the recorded objects during its top, and restores only the attributes that the script neither reads nor writes there. For those, both orders give the same result.
+
+The record has the public attributes of the model's modules and of the loader's parts, and the script's variables. A value that is no literal cannot be stored. A restart that lacks a replaced transform, criterion or array of the dataset is refused, with its name.
+
+**Wrong guesses.** I first restored the variables that follow an epoch's batches too. The transfer-learning tutorial would then get `best_acc` back without its best weights, and load the initial ones at its end. So those variables are omitted, and no literal is restored if its owner lacks another recorded value.
+A variable that the recorded epoch's own top changed is omitted as well, since `first_step = step` can leave it unchanged in a new process.
+
+It costs three searches per epoch, and one test per batch. A search of a BERT with a teacher takes about 7 ms (CPU time, measured on one machine).
+
 ## What remains
 
-A worker on a new host has no record. A worker that misses a whole epoch, or a late run that skips one, never runs that epoch's code. Other one-time changes, as of a dataset, are not restored.
-No general fix exists: `if epoch == 5: use_mixup = False` changes only a local variable, so the worker can neither see nor restore it without running that epoch.
+A worker on a new host has no record, and one that misses a whole epoch never runs its code. A variable, or an attribute that the top reads, is restored only within the recorded epoch.
+A variable's new object, a private attribute, a change inside an array, and a product such as `p *= 0.9` at the top of each epoch are not restored.
 With auditors, the self-test refuses all scripts whose rounds depend on such a change.
 
-Tests: tests/pytorch/test_epochs.py, test_loader_changes.py and test_loop_record.py, which has the new host as an expected failure, and the trainers' tests in tests/frameworks/.
+Tests: tests/pytorch/test_epochs.py, test_loader_changes.py, test_loop_record.py and test_epoch_changes.py, and the trainers' tests in tests/frameworks/. The new host and the older record are expected failures.

@@ -11,4 +11,9 @@ The first fix also restored the modes that had changed along with a flag. Any ot
 A torch function mode sees that assignment. So a restarted worker left the flags alone until its first step, and later only until its first batch, and then restored those that the script had not assigned.
 The first form crashed other scripts ([WRONG-1261](wrong-1261-restart-steps-with-initial-flags.md)), and the second left layers frozen ([WRONG-1267](wrong-1267-late-restoration-freezes-layers.md)).
 
-The flags are restored before the top of the epoch again, and the bug is open: `test_restart_runs_the_code_under_a_test_of_a_flag` in tests/pytorch/test_loop_record.py is an expected failure.
+## The fix for a restart within the recorded epoch
+
+Both regressions came from a record that was older than the restart's epoch. The flags are now also recorded at each epoch's first batch, with its number. A restart in that epoch runs the top on the initial flags, so a guard fires, and then gets exactly the flags and modes that the first batch had.
+The cost is that this one top sees the initial flags, as when it counts the trainable parameters.
+
+A restart in a later epoch still gets the flags before its top, and a guard inside the batches always sees the restored ones. Those are the expected failures of `test_restart_runs_the_code_under_a_test_of_a_flag` in tests/pytorch/test_loop_record.py.

@@ -35,7 +35,9 @@ class Classifier(nn.Module):
         return {"loss": nn.functional.cross_entropy(self.network(inputs), labels)}
 
 
-def train(model, directory, cluster_file, *callbacks, resumes=False, **options):
+def train(
+    model, directory, cluster_file, *callbacks, resumes=False, later_callback=transformers.TrainerCallback, **options
+):
     samples = [{"inputs": inputs, "labels": label} for inputs, label in zip(*create_samples(0, 40), strict=True)]
     options = {"eval_strategy": "epoch", "save_strategy": "epoch", "per_device_eval_batch_size": 40} | options
     options |= {"use_cpu": True}
@@ -44,6 +46,7 @@ def train(model, directory, cluster_file, *callbacks, resumes=False, **options):
     trainer = Trainer(model, arguments, train_dataset=samples, eval_dataset=samples, callbacks=list(callbacks))
     callback = TrainerCallback(trainer, cluster_file, index=0) if cluster_file else TrainerCallback(trainer)
     trainer.add_callback(callback)
+    trainer.add_callback(later_callback)
     model.get_parts = lambda: (callback.worker, trainer.optimizer)
     trainer.train(resumes)
     return trainer
@@ -97,6 +100,36 @@ def test_change_of_the_dataset_at_the_start_of_an_epoch_reaches_the_loader_proce
     with start_cluster(tmp_path / "run", model := Classifier(), rounds=3, local_steps=1) as cluster:
         train(model, tmp_path, cluster.config.path, Curriculum(), dataloader_num_workers=1)
     assert [batch[2] / model.batches[2][2] for batch in model.batches] == [0, 0, 1, 1, 2, 2]
+
+
+def test_epoch_is_an_integer_at_its_start_and_end(tmp_path):
+    """WRONG-1350. The three epochs have two, one and one round."""
+    epochs = []
+
+    class Recorder(transformers.TrainerCallback):
+        on_epoch_begin = on_step_begin = on_epoch_end = lambda self, args, state, *_, **__: epochs.append(state.epoch)
+
+    with start_cluster(tmp_path / "run", model := Classifier(), rounds=4, local_steps=2) as cluster:
+        train(model, tmp_path, cluster.config.path, Recorder())
+    assert epochs == [0, 0, 0.25, 0.5, 0.75, 1, 1, 1, 1.5, 2, 2, 2, 2.5, 3]
+
+
+def test_restart_unfreezes_what_a_later_callback_freezes_at_the_start(tmp_path):
+    """WRONG-1353"""
+
+    class Freezer(transformers.TrainerCallback):
+        def on_train_begin(self, args, state, control, model, **objects):
+            model.network[0].requires_grad_(False)
+
+        def on_step_begin(self, args, state, control, model, **objects):
+            if state.global_step == 1:
+                model.network[0].requires_grad_(True)
+
+    with start_cluster(tmp_path / "run", model := Classifier(3), rounds=3, local_steps=3) as cluster:
+        with pytest.raises(Interruption):
+            train(model, tmp_path, cluster.config.path, later_callback=Freezer)
+        train(model := Classifier(), tmp_path, cluster.config.path, later_callback=Freezer)
+    assert model.network[0].weight.requires_grad
 
 
 def test_callback_that_ends_an_epoch_early_is_refused(tmp_path):

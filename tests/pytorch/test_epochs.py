@@ -109,6 +109,16 @@ def test_more_epochs_than_rounds_are_refused(tmp_path):
         Worker(model, torch.optim.SGD(model.parameters()), create_config(tmp_path, rounds=4).path, epochs=5, index=0)
 
 
+def test_parameter_that_the_script_freezes_after_its_start_stays_frozen():
+    """WRONG-1351"""
+    model = create_model()
+    unfreezing = Unfreezing({model: 1}, model.parameters(), RunLength(4, 1, 2))
+    unfreezing.begin_round(2)
+    model[0].requires_grad_(False)
+    unfreezing.begin_round(3)
+    assert [layer.weight.requires_grad for layer in model] == [False, True]
+
+
 @pytest.mark.parametrize("direction", [1, -1])
 def test_innermost_module_decides_when_a_parameter_is_unfrozen(direction):
     """WRONG-1057"""

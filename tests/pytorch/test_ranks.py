@@ -48,6 +48,10 @@ def get_refusal(model, calls_wrapper=True, is_skipping=False, create_optimizer=t
 def wrap(**options):
     return DistributedDataParallel(nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 2)), **options)
 
+def clamp_weights(*_):
+    hooked.module[0].weight.data.mul_(0.99)
+
+hooked = wrap()
 frozen, unused, synchronized = wrap(), wrap(find_unused_parameters=True), wrap()
 synchronized.module.append(nn.SyncBatchNorm(2, affine=False))
 print(json.dumps({
@@ -57,6 +61,7 @@ print(json.dumps({
     "zero": get_refusal(wrap(), create_optimizer=lambda p, lr: ZeroRedundancyOptimizer(p, torch.optim.SGD, lr=lr)),
     "frozen": get_refusal(frozen, unfreeze={frozen.module[0]: 1}),
     "unused": get_refusal(unused, unfreeze={unused.module[0]: 1}),
+    "hook": get_refusal(hooked, on_round_start=clamp_weights),
     "sync": get_refusal(synchronized, cluster_file=sys.argv[3]),
 }))
 distributed.destroy_process_group()
@@ -148,6 +153,7 @@ def test_every_rank_refuses_what_would_make_the_ranks_differ(tmp_path):
     assert "ZeroRedundancyOptimizer divides its state" in first["zero"]
     assert "find_unused_parameters=True" in first["frozen"]
     assert first["unused"] is None
+    assert first["hook"] is None  # WRONG-1352
     assert "SyncBatchNorm cannot use the fleet's statistics" in first["sync"]
 
 

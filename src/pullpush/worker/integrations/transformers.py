@@ -9,6 +9,7 @@ from os import PathLike
 from typing import Any
 
 import transformers
+from torch.utils.data import IterableDataset
 from transformers import Trainer, TrainerControl, TrainerState, TrainingArguments
 from transformers.integrations.integration_utils import get_reporting_integration_callbacks
 
@@ -17,6 +18,7 @@ from pullpush.worker.alone import announce_training_alone, is_alone, load_worker
 from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker.integrations.patching import replace_attribute
 from pullpush.worker.integrations.run_steps import count_run_steps, has_skipped_multiple
+from pullpush.worker.torch.run_length import RunLength
 from pullpush.worker.torch.worker import Worker
 from pullpush.worker_status import exit_if_signaled, record_config_errors
 
@@ -89,6 +91,7 @@ class TrainerCallback(transformers.TrainerCallback):
     ) -> None:
         """Keeps the trainer from treating this step as the last, since it counts steps that the worker does not."""
         if self.worker:
+            self._set_progress(state)  # A restart's `epoch` was an integer until here.
             state.max_steps = max(state.max_steps, state.global_step + 2)
 
     def on_step_end(
@@ -139,7 +142,9 @@ class TrainerCallback(transformers.TrainerCallback):
             trainer._globalstep_last_logged += difference
             trainer._initial_global_step += difference
         if worker.round:
-            state.epoch = worker.round.schedule_round * self._epoch_count / worker.config.run.rounds
+            state.epoch = RunLength.from_settings(worker.config.run, self._epoch_count).measure_epochs(
+                state.global_step
+            )
         else:
             state.epoch, state.max_steps = self._epoch_count, state.global_step
 
@@ -170,6 +175,11 @@ class TrainerCallback(transformers.TrainerCallback):
         if (epoch := worker.begin_epoch()) is None or not worker.prepare_batch():
             self._finish_without_steps(options)
             return
+        worker.restore_frozen_parameters()  # A later callback's `on_train_begin` may have frozen them again.
+        self._trainer.state.epoch = float(epoch)
+        loader = options["train_dataloader"]
+        if self._epoch_count > 1 and hasattr(loader, "set_epoch") and not isinstance(loader.dataset, IterableDataset):
+            loader.set_epoch(epoch)  # The trainer calls it on the generator that replaces `loader`.
         options |= {
             "epoch": epoch,
             "train_dataloader": (worker.take_batch() for _ in itertools.count()),

@@ -176,6 +176,7 @@ class LocalRound:
         is_first_round = not self.has_begun
         if current:
             self._changes.begin_round(current.schedule_round)
+            self._changes.share_changes(self._ranks)
         self._transfer.begin_round(current)
         self._steps.phase = "training" if current else "ended"
         self.round = current

@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -44,25 +44,14 @@ class _Facts(msgspec.Struct, frozen=True):
 class LoopRecord:
     """The record of one rank. A loop that takes the stated batches, and changes and clamps nothing, writes no file."""
 
-    def __init__(
-        self,
-        path: Path,
-        run_id: str,
-        transfer: ModelTransfer,
-        data: DataOrder,
-        optimizer: Optimizer,
-        excluded_parameters: Iterable[Tensor],
-    ) -> None:
+    def __init__(self, path: Path, run_id: str, transfer: ModelTransfer, data: DataOrder, optimizer: Optimizer) -> None:
         """Loads the record, and moves `data` to its position. The ranks adopt the record that is furthest ahead."""
         self._path = path
         self._data = data
         self._model = model = transfer.model
         self._bounds = transfer.bounds
         self._optimizer = optimizer
-        excluded = set(excluded_parameters)
-        self._names: dict[Tensor, str] = {
-            parameter: name for name, parameter in model.named_parameters() if parameter not in excluded
-        }
+        self._names: dict[Tensor, str] = {parameter: name for name, parameter in model.named_parameters()}
         self._facts = _Facts(run_id)
         with contextlib.suppress(IntegrityError, msgspec.DecodeError):
             if (stored := msgspec.json.decode(read_checked(path).tobytes(), type=_Facts)).run_id == run_id:

@@ -8,6 +8,7 @@ from torch import Tensor, nn
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Layout, TensorSpec
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm
+from pullpush.worker.torch.ranks import Ranks
 from pullpush.worker.torch.tensors import get_tensors
 
 MAX_KEPT_FRACTION = 0.05
@@ -84,6 +85,15 @@ class ModuleChanges:
             tensors[name].copy_(values)
         for name, difference in self._differences.items():
             tensors[name].add_(difference.to(tensors[name].device))
+
+    def share_changes(self, ranks: Ranks) -> None:
+        """Gives every rank the changes of rank 0, which alone calls `on_round_start`."""
+
+        def export_changes() -> list[dict[str, Tensor]]:
+            return [{name: value.cpu() for name, value in part.items()} for part in (self._buffers, self._differences)]
+
+        if ranks.count > 1:
+            self._buffers, self._differences = ranks.call_on_first(export_changes)
 
     def clear(self) -> None:
         """Forgets the changes."""

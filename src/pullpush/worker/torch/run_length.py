@@ -2,6 +2,8 @@
 
 from typing import Literal, NamedTuple, Self
 
+import numpy as np
+
 from pullpush.config import RunSettings
 from pullpush.errors import ConfigError
 
@@ -40,6 +42,11 @@ class RunLength(NamedTuple):
         """Returns the number of complete rounds at the start of each epoch."""
         epochs = self.epochs or 1
         return [-(-epoch * self.rounds // epochs) for epoch in range(epochs)]
+
+    def measure_epochs(self, step_count: int) -> float:
+        """Returns the epoch of the step after `step_count` steps, plus the fraction of that epoch that is complete."""
+        starts = [start * self.local_steps for start in (*self.list_epoch_starts(), self.rounds)]
+        return float(np.interp(step_count, starts, range(len(starts))))
 
     def locate(self, schedule_round: int, unit: SchedulerUnit | None) -> int:
         """Returns the number of `unit`s that are complete after `schedule_round` rounds."""

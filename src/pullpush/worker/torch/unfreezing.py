@@ -31,6 +31,7 @@ class Unfreezing:
                 holders.setdefault(parameter, {})[module] = start
         self._starts = [(parameter, _select_start(own_starts)) for parameter, own_starts in holders.items()]
         self.parameters = list(holders)
+        self._previous_position = -1
 
     @contextlib.contextmanager
     def mark_trainable(self) -> Iterator[None]:
@@ -41,9 +42,12 @@ class Unfreezing:
         self.begin_round(0)
 
     def begin_round(self, schedule_round: int) -> None:
-        """Freezes the parameters whose start is still ahead, and unfreezes the others."""
+        """Freezes the parameters whose start is ahead. Unfreezes each only once, since the script may freeze it."""
+        position = self._run_length.locate(schedule_round, None)
         for parameter, start in self._starts:
-            parameter.requires_grad_(self._run_length.locate(schedule_round, None) >= start)
+            if position < start or self._previous_position < start:
+                parameter.requires_grad_(position >= start)
+        self._previous_position = position
 
 
 def _select_start(starts: Mapping[nn.Module, int]) -> int:

@@ -171,9 +171,7 @@ class Worker:
         self._loop_record: LoopRecord | None = None
         if not (self._data.is_audited or is_alone(cluster_file)):  # An auditor does not have this host's files.
             path = select_worker_state_directory(self.config) / "loops" / f"worker-{self.index}.{ranks.rank}"
-            self._loop_record = LoopRecord(
-                path, manifest.run_id, transfer, self._data, optimizer, unfreezing.parameters
-            )
+            self._loop_record = LoopRecord(path, manifest.run_id, transfer, self._data, optimizer)
         self._move_batch: Callable[[Any], Any] | None = None
         self._epoch: int | None = None
         self._is_within_epoch = False
@@ -292,6 +290,8 @@ class Worker:
         schedule_round = self.round.schedule_round
         self._local_round.pause(is_repeated=schedule_round not in self._length.list_epoch_starts())
         self._epoch = self._length.locate(schedule_round, "epoch")
+        if self._length.epochs > 1:  # In a run of one epoch, a sampler's epoch can only be a seed.
+            self._data.begin_run_epoch()
         if self._loop_record:
             self._loop_record.begin_epoch(self._epoch)
         return self._epoch
