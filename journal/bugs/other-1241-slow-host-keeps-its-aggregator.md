@@ -23,8 +23,8 @@ The same follows if the survey's first probe of the aggregator fails or precedes
 
 With three clusters on four cores, the cluster test then passed 12 of 12 times. Three of those runs' logs were read, and in two only the new comparison found the aggregator.
 
-**A lease that expires first** ([solved later](test-1260-lease-of-a-responsive-leader.md)). Among the other tests of its file, the cluster test failed in one of four passes in another way. The leader's lease expired 27 s into the slowdown, before any finding, so the lead moved with no server avoided.
+**A lease that expires first** ([solved later](test-1360-lease-of-a-responsive-leader.md)). Among the other tests of its file, the cluster test failed in one of four passes in another way. The leader's lease expired 27 s into the slowdown, before any finding, so the lead moved with no server avoided.
 That run has no log of probes, so the cause is not proven. On those cores etcd's replies took up to 1.4 s, and two of six clusters lost a lease before any link was limited, both during their first survey. The longer pauses between surveys since OTHER-1072 may prolong the exposure.
 
-**Not solved: workers can delay a finding.** They cannot cause one. But while they saturate the witness or the substitute, a probe of a healthy server is as slow as that of a moderately slow one, and no rule can tell the two apart.
+**Workers can delay a finding** ([narrowed later](other-1361-workers-disturb-probes.md)). They cannot cause one. But while they saturate the witness or the substitute, a probe of a healthy server is as slow as that of a moderately slow one, and no rule can tell the two apart.
 The servers would have to stop the workers' traffic during a probe, which delays rounds and does not stop a flood toward the host. That was not built.

@@ -13,6 +13,7 @@ from harness.faults.cluster_files import replace_quorum
 from harness.faults.history import StatusRead
 from pullpush import Client, UnavailableError, save_model
 from pullpush.protocol import routes
+from pullpush.server.coordinator.revocation_tags import tag_revocation
 from pullpush.storage.model_file import load_model
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import find_worker_identity
@@ -53,14 +54,29 @@ def test_raised_quorum_survives_the_loss_of_a_host_that_had_the_new_file(tmp_pat
         assert client.get_head().quorum == 4
 
 
-def revoke_worker_on_one_replica(cluster, client):
-    """Returns with worker 3 revoked, all processes stopped, and the revocation on replica-2 alone."""
+def read_revoked(cluster):
+    with Client(cluster.config.path) as client:
+        return wait_for_status(cluster, client, bool, "a coordinator leads").revoked
+
+
+def revoke_worker_on_one_replica(cluster, lost_lists, witness=None):
+    """Revokes worker 3, and leaves the revocation on the stopped replica-2 and in the server lists.
+
+    The lists whose names match `lost_lists` are deleted. `witness` is a worker that connects after the revocation.
+    """
     cluster.start_all()
     pause_run(cluster)
     cluster.wait_for_replicas()
     cluster.kill("replica-1")
-    client.revoke(3)
+    with Client(cluster.config.path) as client:
+        client.revoke(3)
+    if witness:
+        cluster.start(witness)
+        directory = cluster.directories[witness].path
+        cluster.wait_until(lambda: any(directory.rglob("workers-*.servers")), f"{witness} stores the revocation")
     cluster.kill(*cluster.get_names())
+    for path in cluster.config.path.parent.rglob(lost_lists):
+        path.unlink()
     cluster.remove_disk("replica-0")
     cluster.processes["replica-0"].clear_volatile_state()
     for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
@@ -70,41 +86,67 @@ def revoke_worker_on_one_replica(cluster, client):
 
 def test_resume_keeps_a_revocation_that_only_the_absent_replica_holds(tmp_path):
     """SECURITY-8"""
-    with (
-        FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=2) as cluster,
-        Client(cluster.config.path) as client,
-    ):
-        revoke_worker_on_one_replica(cluster, client)
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=2) as cluster:
+        revoke_worker_on_one_replica(cluster, lost_lists="*.servers")
         cluster.resume_run()
-        assert wait_for_status(cluster, client, bool, "a coordinator leads").revoked == [3]
+        assert read_revoked(cluster) == [3]
+
+
+def forget_revocation(cluster):
+    """Makes the operator's directory one of another machine."""
+    (cluster.config.credentials_directory / "host-gpu-d0.revoked").unlink()
+    cluster.config.document.save(cluster.config.path)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SECURITY-8: no reachable process has the revocation")
-def test_resume_keeps_a_revocation_from_another_machine(tmp_path):
-    with (
-        FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=2) as cluster,
-        Client(cluster.config.path) as client,
-    ):
-        revoke_worker_on_one_replica(cluster, client)
-        (cluster.config.credentials_directory / "host-gpu-d0.revoked").unlink()
-        cluster.config.document.save(cluster.config.path)
+def test_resume_keeps_a_revocation_that_no_remaining_host_has_heard_of(tmp_path):
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=2) as cluster:
+        revoke_worker_on_one_replica(cluster, lost_lists="*.servers")
+        forget_revocation(cluster)
         cluster.resume_run()
-        assert wait_for_status(cluster, client, bool, "a coordinator leads").revoked == [3]
+        assert read_revoked(cluster) == [3]
+
+
+def test_worker_returns_a_revocation_that_all_servers_have_lost(tmp_path):
+    """SECURITY-8. The quorum needs worker 0, which alone has heard of the revocation."""
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=3) as cluster:
+        revoke_worker_on_one_replica(cluster, lost_lists="host-*.servers", witness="worker-0")
+        forget_revocation(cluster)
+        cluster.resume_run()
+        assert read_revoked(cluster) == []
+        first_round = cluster.head_round + 1
+        cluster.start("worker-0", "worker-1", "worker-3")
+        cluster.wait_until(lambda: read_revoked(cluster) == [3], "the leader has the revocation")
+        cluster.start("worker-2")
+        cluster.wait_for_rounds(1)
+        with Client(cluster.config.path) as client:
+            assert 3 not in client.get_records(first_round, first_round)[0].contributors
+
+
+def test_worker_cannot_forge_a_revocation(tmp_path):
+    async def return_revocations(config):
+        transport = Transport(config, find_worker_identity(config, 0))
+        issued = tag_revocation(config, "gpu-d0")
+        revocations = replace(issued, host="gpu-c0"), replace(issued, tag="é"), issued
+        replies = [await transport.call("coordinator-0", routes.RETURN_REVOCATION, entry) for entry in revocations]
+        await transport.close()
+        return replies
+
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=2) as cluster:
+        cluster.start_all()
+        assert asyncio.run(return_revocations(cluster.config)) == [False, False, True]
+        assert cluster.wait_until(lambda: read_revoked(cluster), "the leader has the revocation") == [3]
 
 
 def test_leader_adopts_a_revocation_that_returns_with_a_replica(tmp_path):
     """SECURITY-8"""
-    with (
-        FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=2) as cluster,
-        Client(cluster.config.path) as client,
-    ):
-        revoke_worker_on_one_replica(cluster, client)
-        (cluster.config.credentials_directory / "host-gpu-d0.revoked").unlink()  # As on another operator's machine.
-        cluster.config.document.save(cluster.config.path)
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=2) as cluster:
+        revoke_worker_on_one_replica(cluster, lost_lists="*.servers")
+        forget_revocation(cluster)
         cluster.resume_run()
-        assert wait_for_status(cluster, client, bool, "a coordinator leads").revoked == []
+        assert read_revoked(cluster) == []
         cluster.start("replica-2")
-        wait_for_status(cluster, client, lambda status: status.revoked == [3], "the leader adopts the revocation")
+        cluster.wait_until(lambda: read_revoked(cluster) == [3], "the leader adopts the revocation")
 
 
 async def join_run(config):

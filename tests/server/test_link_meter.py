@@ -40,6 +40,9 @@ def test_probe_includes_the_worker_traffic_of_all_servers_on_the_host(worker_rat
 
     config = SimpleNamespace(get_servers=lambda role: [spec for spec in SERVERS.values() if spec.role == role])
     transport = SimpleNamespace(config=config, get_server=SERVERS.get, call=call, fetch=fetch)
-    meter = LinkMeter(Mock(transport=transport))
+    service = Mock(transport=transport)
+    service.spec = SERVERS["aggregator-1"]
+    meter = LinkMeter(service)
     result = asyncio.run(meter._handle_probe_server(None, ProbeOrder("coordinator-0", 1)))
     assert result.rate - result.echo_rate == pytest.approx(expected, abs=1)
+    assert result.witness_worker_rate == pytest.approx(worker_rates.get("aggregator-1", 0))

@@ -10,6 +10,7 @@ from pullpush.config import ServerSpec
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.server_probes import ProbeResult, SlowServer
+from pullpush.server.coordinator import server_probes
 from pullpush.server.coordinator.server_probes import find_cuts, find_slow_servers, has_recovered
 from pullpush.server.coordinator.server_verdicts import (
     COMPARISON_INTERVAL,
@@ -25,6 +26,18 @@ from pullpush.server.coordinator.server_verdicts import (
 HOST_RATE = 250e6
 SITE_RATE = 125e6
 LOAD = Load(byte_count=200_000_000, round_seconds=13)
+
+
+@pytest.fixture(autouse=True)
+def clock(monkeypatch):
+    """Its `now` is the sum of the pauses between probes."""
+    clock = SimpleNamespace(now=0.0)
+
+    async def advance_clock(seconds):
+        clock.now += seconds
+
+    monkeypatch.setattr(server_probes, "asyncio", SimpleNamespace(sleep=advance_clock, gather=asyncio.gather))
+    return clock
 
 
 def create_servers(hosts):
@@ -45,7 +58,7 @@ AGGREGATORS = [server for server in TWO_PER_SITE if server.role == "aggregator"]
 def create_transport(servers, rates, get_factor=lambda target: 1, busy_hosts=(), has_uploads=True):
     """`rates` has those of the hosts and of the sites' links that differ from the defaults.
 
-    Workers use 98% of the link of each of `busy_hosts`.
+    Workers use 98% of the link of each of `busy_hosts`, which may be a function of the probe's target.
     """
     specs = {server.name: server for server in servers}
 
@@ -53,9 +66,10 @@ def create_transport(servers, rates, get_factor=lambda target: 1, busy_hosts=(),
         ends = specs[witness], specs[order.target]
         limits = [rates.get(end.host, HOST_RATE) for end in ends]
         limits += [rates.get(end.site, SITE_RATE) for end in ends if ends[0].site != ends[1].site]
-        worker_rates = [0.98 * limit * (end.host in busy_hosts) for end, limit in zip(ends, limits, strict=False)]
+        hosts = busy_hosts(order.target) if callable(busy_hosts) else busy_hosts
+        worker_rates = [0.98 * limit * (end.host in hosts) for end, limit in zip(ends, limits, strict=False)]
         echo_rate = min(*limits, limits[0] - worker_rates[0], limits[1] - worker_rates[1]) * get_factor(order.target)
-        return ProbeResult(echo_rate + worker_rates[1], echo_rate, peak_upload_rate=limits[1] * has_uploads)
+        return ProbeResult(echo_rate + worker_rates[1], echo_rate, limits[1] * has_uploads, worker_rates[0])
 
     return SimpleNamespace(call=call)
 
@@ -144,6 +158,34 @@ def test_workers_that_saturate_any_set_of_hosts_cause_no_finding(servers):
 def test_slow_host_is_found_while_workers_saturate_every_link():
     busy_hosts = {server.host for server in TWO_PER_SITE}
     assert list_slow_names(TWO_PER_SITE, {"d2": 1e6}, busy_hosts=busy_hosts) == {"aggregator-d2"}
+
+
+@pytest.mark.parametrize("servers", [TWO_PER_SITE, create_servers(["a1", "b1", "c1"])])
+@pytest.mark.parametrize("busy_hosts", [["a2", "b1"], ["c1"], ["a2", "b1", "b2", "c1", "c2", "d1", "d2"]])
+def test_workers_that_saturate_other_hosts_for_a_round_hide_no_slow_host(clock, servers, busy_hosts):
+    rates = {"a1": SITE_RATE / 5} | dict.fromkeys("abcd", HOST_RATE)
+    names = list_slow_names(servers, rates, busy_hosts=lambda target: busy_hosts * (clock.now < LOAD.round_seconds))
+    assert names == {"aggregator-a1", "coordinator-a1"}
+
+
+@pytest.mark.xfail(strict=True, reason="OTHER-1361: no probe is free of the workers' traffic")
+def test_workers_that_saturate_the_witness_for_good_hide_no_slow_host():
+    assert list_slow_names(TWO_PER_SITE, {"d2": HOST_RATE / 10}, busy_hosts=["d1"]) == {"aggregator-d2"}
+
+
+def test_workers_that_saturate_the_witness_during_the_probes_of_one_host_cause_no_finding(clock):
+    def list_busy_hosts(target):
+        return [server.host for server in TWO_PER_SITE if server.host != "d2" and target == "aggregator-d2"]
+
+    assert not list_slow_names(TWO_PER_SITE, {}, busy_hosts=list_busy_hosts)
+
+
+def test_workers_that_saturate_the_other_hosts_for_a_round_cause_no_recovery(clock):
+    *others, target = AGGREGATORS
+    hosts = [server.host for server in others]
+    transport = create_transport(AGGREGATORS, {"d2": 25e6}, busy_hosts=lambda _: hosts * (clock.now < 13))
+    finding = SlowServer(25e6, "aggregator-d1", HOST_RATE)
+    assert not asyncio.run(has_recovered(transport, target, finding, others, LOAD, is_comparison_due=True))
 
 
 def test_only_aggregator_is_found_although_its_probes_get_a_small_share_of_its_link():

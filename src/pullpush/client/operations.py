@@ -72,7 +72,8 @@ def _get_write_quorum(transport: Transport, view: ReplicaView) -> WriteQuorum:
 
 async def _restore_revocations(transport: Transport, view: ReplicaView) -> None:
     """Sends this machine's revocations and convictions to the replicas, since only a lost replica may hold them."""
-    revoked = frozenset(read_revocations(transport.config) | transport.config.revoked_hosts)
+    learned_hosts = transport.known_servers.server_list.revoked_hosts
+    revoked = frozenset(read_revocations(transport.config) | transport.config.revoked_hosts | learned_hosts)
     names = [name for name, status in view.statuses.items() if status.is_loaded and not revoked <= status.revoked]
     _, errors = await _call_replicas(transport, names, routes.RESTORE_REVOKED, revoked)
     if errors:

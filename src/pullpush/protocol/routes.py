@@ -33,7 +33,7 @@ from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTiming
 from pullpush.protocol.relay import RelayMember, RelayRequest
 from pullpush.protocol.retention import Retention
 from pullpush.protocol.roster import Revocation
-from pullpush.protocol.server_list import ServerList
+from pullpush.protocol.server_list import ServerList, TaggedRevocation
 from pullpush.protocol.server_probes import ProbeOrder, ProbeResult, ServerFindings, WorkerTraffic
 
 FINISHED_TIMEOUT_SECONDS = 30.0
@@ -116,6 +116,8 @@ HOST_REPORT = MessageRoute[bytes, Assignment | None]("host-report", (*_WORKER, *
 """Takes a big-endian bitmap of the indices whose scripts are still starting. The operator's report counts for every
 host, as under `pullpush run`."""
 REVOKE = MessageRoute[set[str], bool]("revoke", _OPERATOR)
+RETURN_REVOCATION = MessageRoute[TaggedRevocation, bool]("return-revocation", _WORKER)
+"""Gives a coordinator a revocation that its `ServerList` lacks. Returns whether the tag is valid."""
 RETRY = MessageRoute[None, bool]("retry", _OPERATOR)
 MEMBERSHIP = MessageRoute[None, Membership]("membership", _OPERATOR)
 PROVISIONAL_MEMBERSHIP = MessageRoute[None, Membership]("provisional-membership", _OPERATOR)

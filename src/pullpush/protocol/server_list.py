@@ -13,6 +13,13 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.name_claims import NameClaim, merge_claims
 
 
+class TaggedRevocation(Struct, frozen=True, order=True, array_like=True):
+    """A revoked host, with a tag that only coordinators can compute, so that they can take it back from a worker."""
+
+    host: str
+    tag: str
+
+
 class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The servers of the newest committed membership that a process knows, and the moves that it has learned.
 
@@ -31,6 +38,8 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Each server's entry with the highest `revision` that `pullpush init` has written. A move needs no majority."""
     claims: tuple[NameClaim, ...] = ()
     """The highest known claim to each replica's name."""
+    revocations: tuple[TaggedRevocation, ...] = ()
+    """Every process keeps these, since `pullpush resume` may follow the loss of all replicas that stored one."""
 
     @classmethod
     def from_membership(cls, membership: Membership) -> "ServerList":
@@ -44,6 +53,11 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
             finish_by=membership.pacing.finish_by if membership.pacing else None,
         ).add_moves(membership.servers)
 
+    @property
+    def revoked_hosts(self) -> set[str]:
+        """The hosts of `revocations`."""
+        return {revocation.host for revocation in self.revocations}
+
     def add_moves(self, servers: Iterable[ServerSpec]) -> "ServerList":
         """Returns this list with each entry of `servers` that has a higher `revision` than the known entry."""
         entries = sorted((*self.moves, *servers), key=get_move_rank)
@@ -52,15 +66,16 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def get_rank(self) -> tuple[tuple[int, int], bytes]:
         """Orders the lists. The content breaks a tie, which arises if replicas with old disks reuse a position."""
-        return self.position, msgspec.json.encode(replace(self, moves=(), claims=()))
+        return self.position, msgspec.json.encode(replace(self, moves=(), claims=(), revocations=()))
 
     def merge_list(self, other: "ServerList") -> "ServerList":
-        """Returns the list with the higher rank, and the moves and the claims of both."""
+        """Returns the list with the higher rank, and the moves, the claims and the revocations of both."""
         if other == self or other.authority != self.authority:
             return self
         newest = max(self, other, key=ServerList.get_rank)
         claims = merge_claims((*self.claims, *other.claims))
-        return replace(newest, claims=claims).add_moves((*self.moves, *other.moves))
+        revocations = tuple(sorted({*self.revocations, *other.revocations}))
+        return replace(newest, claims=claims, revocations=revocations).add_moves((*self.moves, *other.moves))
 
     def resolve_entry(self, spec: ServerSpec) -> ServerSpec:
         """Returns the newest entry with the name of `spec`. On equal revisions, the committed entry wins."""

@@ -18,6 +18,8 @@ class ProbeResult(Struct, frozen=True):
     echo_rate: float
     """The probe's own rate, sent plus received. It is low if the link of either end is slow or busy."""
     peak_upload_rate: float
+    witness_worker_rate: float = 0.0
+    """The workers' traffic with all servers on the witness's host."""
 
 
 class WorkerTraffic(Struct, frozen=True):

@@ -74,6 +74,7 @@ class LinkMeter:
 
     def __init__(self, service: Service, get_round: Callable[[], int] = lambda: 0) -> None:
         self._transport = service.transport
+        self._host = service.spec.host
         self._accounts = service.accounts
         self._get_round = get_round
         self._peak_upload_rates: dict[int, float] = {}
@@ -104,10 +105,10 @@ class LinkMeter:
     async def _handle_probe_server(self, call: Call, order: ProbeOrder) -> ProbeResult:
         """Measures the target's throughput. The time includes the first request, so a stalling target is slow too."""
         transport, target = self._transport, order.target
-        host = transport.get_server(target).host
+        host, own_host = transport.get_server(target).host, self._host
         servers = (*transport.config.get_servers("aggregator"), *transport.config.get_servers("coordinator"))
-        # The host's other servers are read outside the timed interval, so that their stalls do not slow the target.
-        neighbors = {server.name for server in servers if server.host == host} - {target}
+        # Both hosts' other servers are read outside the timed interval, so that their stalls do not slow the target.
+        neighbors = {server.name for server in servers if server.host in (host, own_host)} - {target}
         before = await _read_worker_traffic(transport, neighbors)
         started_at = time.monotonic()
         before[target] = await transport.call(target, routes.WORKER_TRAFFIC, None, idle_seconds=CONNECT_TIMEOUT_SECONDS)
@@ -121,4 +122,7 @@ class LinkMeter:
         last = await transport.call(target, routes.WORKER_TRAFFIC, None, idle_seconds=CONNECT_TIMEOUT_SECONDS)
         echo_rate = byte_count / (time.monotonic() - started_at)
         after = await _read_worker_traffic(transport, before.keys() - {target}) | {target: last}
-        return ProbeResult(echo_rate + _sum_worker_rates(before, after), echo_rate, last.peak_upload_rate)
+        own_names = {server.name for server in servers if server.host == own_host}
+        own_after = {name: after.pop(name) for name in after.keys() & own_names - {target}}
+        rate = echo_rate + _sum_worker_rates(before, after)
+        return ProbeResult(rate, echo_rate, last.peak_upload_rate, _sum_worker_rates(before, own_after))

@@ -1,6 +1,7 @@
 """What one process has learned of the run's servers, and the file that keeps it across a restart."""
 
 import contextlib
+from collections.abc import Iterable
 from os import PathLike
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from pullpush.files import compute_hash, create_directory, read_checked, write_c
 from pullpush.host_state import list_host_state_directories
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_changes import apply_moves
-from pullpush.protocol.server_list import ServerList
+from pullpush.protocol.server_list import ServerList, TaggedRevocation
 from pullpush.transport.credentials import AUTHORITY
 
 _SERVER_ROLES = ("coordinator", "aggregator", "replica", "etcd")
@@ -75,6 +76,10 @@ class KnownServers:
         if merged != self._stored_list and self._needs_storing():
             self._store_list()
 
+    def add_revocations(self, revocations: Iterable[TaggedRevocation]) -> None:
+        """Like `learn_list`, for a list that has only `revocations`."""
+        self.learn_list(ServerList(authority=self.server_list.authority, revocations=tuple(revocations)))
+
     def _set_list(self, server_list: ServerList) -> None:
         has_changed = server_list != self.server_list
         self.server_list = server_list
@@ -89,6 +94,8 @@ class KnownServers:
 
         Servers always do, for replicas with old disks; others only if it is new.
         """
+        if self.server_list.revocations:
+            return True
         if self._role in _SERVER_ROLES or self._stored_list:
             return self.server_list.position > (0, 0) or bool(self.server_list.moves)
         configs = self.config, self.file_config

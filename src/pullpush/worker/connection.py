@@ -18,7 +18,7 @@ from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import Announcement, JoinReply, Placement, WorkerReport
 from pullpush.protocol.records import AttemptId
-from pullpush.protocol.server_list import ServerList
+from pullpush.protocol.server_list import ServerList, TaggedRevocation
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE, SUBSCRIBE_PATH
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import find_worker_identity
@@ -95,12 +95,21 @@ class Connection:
     async def _receive_announcements(self, name: str, path: str) -> WSMessage | None:
         """Returns the message that ended the subscription, or None if the connection failed."""
         announcement = None
+        shared_revocations: set[TaggedRevocation] = set()
         try:
             async with self.transport.subscribe(name, path) as websocket, self._send_classes(websocket):
                 while (message := await websocket.receive()).type in (WSMsgType.BINARY, WSMsgType.TEXT):
                     if message.type == WSMsgType.TEXT:
-                        self.transport.known_servers.learn_list(msgspec.json.decode(message.data, type=ServerList))
+                        server_list = msgspec.json.decode(message.data, type=ServerList)
+                        self.transport.known_servers.learn_list(server_list)
+                        shared_revocations.update(server_list.revocations)
                         continue
+                    # Before the announcement, so that no quorum with this worker includes a revoked host.
+                    for revocation in set(self.transport.known_servers.server_list.revocations) - shared_revocations:
+                        await self.transport.call(
+                            name, routes.RETURN_REVOCATION, revocation, idle_seconds=_PROBE_SECONDS
+                        )
+                        shared_revocations.add(revocation)
                     announcement = decode_announcement(message.data, announcement)
                     self._leaders.pop(name, None)
                     if announcement:

@@ -5,7 +5,7 @@ import logging
 import time
 from collections.abc import Collection, Set
 
-from pullpush.concurrency import start_task
+from pullpush.concurrency import race, start_task
 from pullpush.protocol import roster_changes, routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_validation import ClusterState, validate_change
@@ -20,6 +20,7 @@ from pullpush.server.coordinator.host_presence import (
     is_host_waiting,
 )
 from pullpush.server.coordinator.replica_group import ReplicaGroup
+from pullpush.server.coordinator.revocation_tags import tag_revocation
 from pullpush.server.coordinator.status import PAUSE_SECONDS
 from pullpush.server.coordinator.term import Term
 
@@ -48,10 +49,19 @@ class RosterKeeper:
         return roster_changes.get_roster(self._term.membership)
 
     async def run(self) -> None:
-        """Updates the roster every CHECK_SECONDS. Never returns."""
+        """Updates the roster every CHECK_SECONDS, and applies the revocations that others have kept. Never returns."""
+        await race(self._update_repeatedly(), self._follow_server_list())
+
+    async def _update_repeatedly(self) -> None:
         while True:
             await self._update_membership()
             await asyncio.sleep(CHECK_SECONDS)
+
+    async def _follow_server_list(self) -> None:
+        known = self._term.service.transport.known_servers
+        while True:
+            await known.changed.wait_until(lambda: not known.server_list.revoked_hosts <= self._term.run.revocations)
+            self._update_admission()
 
     def list_live_indices(self) -> set[int]:
         """Returns the live workers, of which a membership change must leave a quorum."""
@@ -138,8 +148,11 @@ class RosterKeeper:
         self.add_revocations(hosts)
 
     def _update_admission(self) -> None:
-        roster, run = self._roster, self._term.run
-        run.revocations = run.revocations.union(roster.revoked_hosts, self._term.membership.revoked_workers)
+        roster, run, known = self._roster, self._term.run, self._term.service.transport.known_servers
+        tagged_hosts, revoked_workers = known.server_list.revoked_hosts, self._term.membership.revoked_workers
+        run.revocations = run.revocations.union(roster.revoked_hosts, revoked_workers, tagged_hosts)
+        if untagged_hosts := select_hosts(run.revocations) - tagged_hosts:
+            known.add_revocations(tag_revocation(self._term.config, host) for host in untagged_hosts)
         run.revoked = roster.find_revoked_indices(run.revocations).union(roster.drained_indices)
         for handover in roster.handovers[self._handover_count :]:
             _logger.warning("worker %d has moved from host %s to host %s", *handover)

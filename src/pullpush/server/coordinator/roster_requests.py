@@ -5,7 +5,9 @@ from collections.abc import Awaitable, Callable
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import Assignment
+from pullpush.protocol.server_list import TaggedRevocation
 from pullpush.server.coordinator.leader import Leader
+from pullpush.server.coordinator.revocation_tags import is_tag_valid
 from pullpush.transport.service import Call, Service
 
 
@@ -20,11 +22,17 @@ class RosterRequests:
         self._confirm_leadership = confirm_leadership
         service.add_message_route(routes.HOST_REPORT, self._handle_host_report)
         service.add_message_route(routes.REVOKE, self._handle_revoke)
+        service.add_message_route(routes.RETURN_REVOCATION, self._handle_return_revocation)
 
     async def _handle_host_report(self, call: Call, bitmap: bytes) -> Assignment | None:
         keeper = self._get_leader().roster_keeper
         hosts = [self._service.get_host(call)] if call.peer.role == "worker" else self._service.roster.all_hosts
         return keeper.add_report(hosts, int.from_bytes(bitmap))
+
+    async def _handle_return_revocation(self, call: Call, revocation: TaggedRevocation) -> bool:
+        if is_valid := is_tag_valid(self._service.config, revocation):
+            self._service.transport.known_servers.add_revocations([revocation])
+        return is_valid
 
     async def _handle_revoke(self, call: Call, hosts: set[str]) -> bool:
         leader = self._get_leader()

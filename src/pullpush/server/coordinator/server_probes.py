@@ -1,8 +1,9 @@
-"""The leader's measurements of the other servers. No worker takes part in them."""
+"""The leader's measurements of the other servers. Probes that the workers' traffic may have decided are repeated."""
 
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Iterable, Sequence, Set
+from functools import partial
 from operator import attrgetter
 
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
@@ -11,8 +12,11 @@ from pullpush.protocol import routes
 from pullpush.protocol.server_probes import ProbeOrder, ProbeResult, SlowServer
 from pullpush.server.coordinator.server_verdicts import (
     RECOVERED_FACTOR,
+    SLOW_FACTOR,
+    Comparison,
     Load,
     is_host_bottleneck,
+    is_pair_disturbed,
     is_witness_faster,
     plan_comparison,
     select_witness,
@@ -25,6 +29,10 @@ CONFIRMATION_COUNT = 2
 CLEAR_FACTOR = 20
 UNCLEAR_CONFIRMATION_COUNT = 6
 """The measurements needed if a server is less than CLEAR_FACTOR times slower, as a busy server can briefly be."""
+REPEAT_COUNT = 6
+"""A disturbed pair of probes is repeated this often, over one and a half times the workers' training time."""
+MAX_REPEAT_PAUSE_SECONDS = 4.0
+"""Other suspects wait for the repetitions."""
 
 
 async def _probe_server(
@@ -36,6 +44,33 @@ async def _probe_server(
             order = ProbeOrder(target.name, load.byte_count)
             return await transport.call(witness.name, routes.PROBE_SERVER, order, idle_seconds=MAX_PROBE_SECONDS)
     return None
+
+
+class _PairProber:
+    """Probes a suspect and its substitute in turn. All its pairs share REPEAT_COUNT repetitions."""
+
+    def __init__(self, transport: Transport, suspect: ServerSpec, comparison: Comparison, load: Load) -> None:
+        self.probe_suspect = partial(_probe_server, transport, comparison.witness, suspect, load)
+        self._probe_substitute = partial(_probe_server, transport, *comparison, load)
+        self._load = load
+        self._repeat_count = 0
+
+    async def complete_pair(
+        self, own: ProbeResult | None, factor: float = SLOW_FACTOR
+    ) -> tuple[ProbeResult, ProbeResult] | None:
+        """Returns `own` and a probe of the substitute, or a later pair. Returns None if a probe fails.
+
+        A pair that stays disturbed counts only in favor of the suspect.
+        """
+        while own and (other := await self._probe_substitute()):
+            if not is_pair_disturbed(own, other, self._load, factor):
+                return own, other
+            if self._repeat_count == REPEAT_COUNT:
+                return None if is_witness_faster([own], [other], factor) else (own, other)
+            self._repeat_count += 1
+            await asyncio.sleep(min(1.5 * self._load.round_seconds / REPEAT_COUNT, MAX_REPEAT_PAUSE_SECONDS))
+            own = await self.probe_suspect()
+        return None
 
 
 async def _measure_rates(transport: Transport, servers: Sequence[ServerSpec], load: Load) -> dict[ServerSpec, float]:
@@ -53,14 +88,13 @@ async def _compare_server(
     """Returns a finding if the best of several probes of `suspect` is slower than the worst probe of a substitute."""
     if not (comparison := plan_comparison(suspect, rates, suspects)):
         return None
-    witness, substitute = comparison
+    prober, substitute = _PairProber(transport, suspect, comparison, load), comparison.substitute
     is_borrowing = suspect.role == "aggregator" and substitute.site != suspect.site
     own_results, other_results = [], []
     for count in range(1, UNCLEAR_CONFIRMATION_COUNT + 1):
-        own = await _probe_server(transport, witness, suspect, load)
-        other = own and await _probe_server(transport, witness, substitute, load)
-        if not (own and other):
+        if not (pair := await prober.complete_pair(await prober.probe_suspect())):
             return None
+        own, other = pair
         own_results.append(own)
         other_results.append(other)
         best_rate = max(result.rate for result in own_results)
@@ -91,15 +125,15 @@ async def _compare_neighbor(
     """
     if not (comparison := plan_comparison(neighbor, rates, suspects)):
         return None
-    witness, substitute = comparison
+    prober, substitute = _PairProber(transport, neighbor, comparison, load), comparison.substitute
     own_results, other_results = [], []
     for _ in range(UNCLEAR_CONFIRMATION_COUNT):
-        own = await _probe_server(transport, witness, neighbor, load)
+        own = await prober.probe_suspect()
         if own and own.rate >= host_finding.substitute_rate:  # Only the coordinator's process is slow.
             return None
-        other = own and await _probe_server(transport, witness, substitute, load)
-        if not (own and other):
+        if not (pair := await prober.complete_pair(own)):
             continue
+        own, other = pair
         own_results.append(own)
         other_results.append(other)
         best_own, best_other = (max(results, key=attrgetter("echo_rate")) for results in (own_results, other_results))
@@ -152,14 +186,16 @@ async def has_recovered(
     """Returns whether `target` is fast enough in one probe, or has no substitute left among `servers`."""
     if not (comparison := plan_comparison(target, dict.fromkeys(servers, 0.0), set())):
         return True
-    if not (own := await _probe_server(transport, comparison.witness, target, load)):
+    prober = _PairProber(transport, target, comparison, load)
+    if not (own := await prober.probe_suspect()):
         return False
     if not load.is_slower(own.rate, finding.substitute_rate, RECOVERED_FACTOR):
         return True
     # The substitute may have slowed since the finding. Probing it is expensive, so most checks omit that.
     should_compare = is_comparison_due or own.rate > RECOVERED_FACTOR * finding.rate
-    if not (should_compare and (other := await _probe_server(transport, *comparison, load))):
+    if not (should_compare and (pair := await prober.complete_pair(own, RECOVERED_FACTOR))):
         return False
+    own, other = pair
     is_slower = load.is_slower(own.rate, other.rate, RECOVERED_FACTOR)
     return not (is_slower and is_witness_faster([own], [other], RECOVERED_FACTOR))
 

@@ -77,6 +77,18 @@ def is_witness_faster(own: Sequence[ProbeResult], other: Sequence[ProbeResult], 
     return factor * own_rate < statistics.median_low(result.echo_rate for result in other)
 
 
+def is_pair_disturbed(own: ProbeResult, other: ProbeResult, load: Load, factor: float) -> bool:
+    """Returns whether workers may have decided a pair of probes, of a suspect (`own`) and of its substitute (`other`).
+
+    They can hide a slow suspect by saturating the witness or the substitute, and feign one by saturating the witness
+    during the suspect's probe alone.
+    """
+    if load.is_slower(own.rate, other.rate, factor) and is_witness_faster([own], [other], factor):
+        return own.witness_worker_rate - other.witness_worker_rate > other.echo_rate / 2
+    worker_rate = max(other.rate - other.echo_rate, other.witness_worker_rate)
+    return worker_rate > other.echo_rate and load.is_slower(own.rate, other.echo_rate + worker_rate, factor)
+
+
 def is_host_bottleneck(finding: SlowServer, peak_upload_rate: float, load: Load) -> bool:
     """Returns whether an aggregator's workers upload slowly too, or no longer upload at all.
 

@@ -1,4 +1,4 @@
-# TEST-1260: a leader that answered its peers lost its lease on busy cores
+# TEST-1360: a leader that answered its peers lost its lease on busy cores
 
 **Found by** a rare failure of `test_lead_moves_off_a_slow_host_and_the_successor_avoids_its_aggregator`: the lead moved before any finding.
 
