@@ -110,6 +110,10 @@ def _precondition_rows(rows, row_count, fan_in, basis, workspace):
     multiply(workspace[_SCRATCH], rows, basis[0], row_count, fan_in, RANK, False)
     multiply(workspace[_COLUMNS], workspace[_SCRATCH], basis[1], row_count, RANK, fan_in, False)
     copy_row(rows, workspace[_COLUMNS], row_count * fan_in, True)
+    scale = basis[2, 0]
+    if scale != 1:
+        for j in range(row_count * fan_in):
+            rows[j] *= scale
 
 
 @compile_function

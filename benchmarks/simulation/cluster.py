@@ -23,7 +23,7 @@ from pullpush.demo.stragglers import get_slowdowns
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.worker.round_timer import compute_upload_position
-from pullpush.worker.torch.preconditioner import Basis, Preconditioner, get_source_round
+from pullpush.worker.torch.preconditioner import Basis, Preconditioner, compute_gradient_scale, get_source_round
 
 _NO_CONSTANTS = np.zeros(0, np.uint8)
 
@@ -207,7 +207,8 @@ class Simulation:
         source_round = get_source_round(self.round_number + 1)
         self._bases = {number: bases for number, bases in self._bases.items() if number >= source_round}
         pairs = zip(parameters, self._bases[source_round], strict=True)
-        self.network.load_bases({parameter: basis for parameter, basis in pairs if basis})
+        scale = compute_gradient_scale(self.settings)
+        self.network.load_bases({parameter: basis for parameter, basis in pairs if basis}, scale)
 
     def _compute_weights(self, inputs: RuleInputs) -> RuleResult:
         return self.rule.compute_weights(inputs, self.rule_state)

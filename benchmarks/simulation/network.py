@@ -117,7 +117,7 @@ class Network:
             np.array(builder.patches, np.int64),
             workspaces,
             gradients,
-            create_aligned_zeros(0, 2, 16),
+            create_aligned_zeros(0, 3, 16),
         )
         self._vectors = create_aligned_zeros(2, len(self.initial_parameters))
 
@@ -146,14 +146,16 @@ class Network:
             buffer.copy_(values)
         return self.module
 
-    def load_bases(self, bases: dict[torch.Tensor, Basis]) -> None:
-        """Makes `train` precondition the gradients of these weights."""
+    def load_bases(self, bases: dict[torch.Tensor, Basis], scale: float = 1.0) -> None:
+        """Makes `train` precondition the gradients of these weights, and multiply them by `scale`."""
         table = self._kernel_state[0]
-        matrices = create_aligned_zeros(len(table), 2, RANK * table["fan_in"].max())
+        matrices = create_aligned_zeros(len(table), 3, RANK * table["fan_in"].max())
+        matrices[:, 2, 0] = 1
         for weight, (directions, changes) in bases.items():
             index = table["weight"].tolist().index(self._offsets[weight])
             matrices[index, 0].reshape(-1, RANK)[: len(directions), : len(changes)] = directions.numpy()
             matrices[index, 1, : changes.numel()] = changes.flatten().numpy()
+            matrices[index, 2, 0] = scale
         self._kernel_state = *self._kernel_state[:-1], matrices
 
     def train(

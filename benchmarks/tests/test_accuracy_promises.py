@@ -193,6 +193,14 @@ def test_preconditioner_gains_five_points_with_two_classes_per_worker():
     assert measure_accuracy(class_group_count=10, has_input_shape=True) > measure_accuracy(class_group_count=10) + 5
 
 
+@pytest.mark.skipif(torch.__version__ < "2.6", reason="input_shape needs torch.compiler.set_stance")
+def test_preconditioner_does_not_slow_a_short_run_on_identically_distributed_shards():
+    """ACCURACY-1331"""
+    options = {"task": "cnn", "worker_count": 4, "round_count": 20, "local_steps": 30, "is_shuffled": True}
+    runs = [options | {"seed": seed} for seed in range(3)]
+    assert np.mean([measure_accuracy(has_input_shape=True, **run) - measure_accuracy(**run) for run in runs]) > 0
+
+
 @mark_known_issue("ACCURACY-10: two classes per worker end far behind synchronization")
 def test_two_classes_per_worker_are_within_a_point_of_synchronization():
     assert measure_accuracy(class_group_count=10) > measure_accuracy(class_group_count=10, is_baseline=True) - 1

@@ -136,7 +136,8 @@ def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, inp
         batches = generator.integers(len(labels), size=(round_count * step_count, 16))
         model = task.create_model()
         optimizer = task.create_optimizer(model)
-        criterion = AdjustedLoss(torch.nn.CrossEntropyLoss(), counts[index], task.get_reference_prior(index))
+        prior = task.get_reference_prior(index)
+        criterion = AdjustedLoss(torch.nn.CrossEntropyLoss(), counts[index], prior, worker_count=worker_count)
 
         def get_factor(completed_rounds):
             return task.get_learning_rate_factor(completed_rounds / round_count)

@@ -8,9 +8,9 @@ Replacing Adam's second moment by its tensor's mean left a rarely used row with 
 has a floor per element, at which the step is 3 times the rate. AdamW on `mixture` (32 workers, 60 x 200, simulated, seed 0) scores 80.8
 and 83.1 with `"output"` and `"tensor"`, as before.
 
-## RMSprop, Adagrad and Adamax (open)
+## RMSprop, Adagrad and Adamax
 
-They keep the bias of adam.md. Making them follow `second_moment` was tried. Final accuracy of a small MLP in a single-process simulation with 12
+Up to release 0.8.0 they kept the bias of adam.md. Making them follow `second_moment` was tried. Final accuracy of a small MLP in a single-process simulation with 12
 workers and 14 x 100 steps, Dirichlet 0.1 on two seeds, and in parentheses without skew on one. Adamax ran without the floor.
 
 | Optimizer | `"element"`, as before | `"output"` | `"tensor"` |
@@ -20,7 +20,7 @@ workers and 14 x 100 steps, Dirichlet 0.1 on two seeds, and in parentheses witho
 | Adamax | 77.7 (79.1) | 78.6 (79.1) | 78.3 (78.8) |
 
 It was undone, because it cost 9 to 11 points on IID bags of words (accuracy-21-rare-features.md). tests/pytorch/test_second_moment.py shows
-the fix of the steps, and has an expected failure for this.
+the fix of the steps.
 
 Two later attempts were simulated with 4 workers and 20 x 40 steps, on three seeds. The first averages the output layer, but leaves rare features their own mean, as in
 [ACCURACY-26](accuracy-26-adam-rare-features.md). The second only raises the rows of classes that a worker has never seen to the mean of the others.
@@ -33,6 +33,23 @@ Two later attempts were simulated with 4 workers and 20 x 40 steps, on three see
 | MLP, IID with rare classes | 46.8, 47.8 | 44.1, 45.3 | 46.0, 46.5 |
 
 The second gains little. The first was not adopted, because it costs IID runs 1.2 to 2.7 points.
+
+### The fix
+
+They now share a second moment only among the rows of a softmax, which [the zero sum of their gradients](wrong-1106-outputs-of-different-scales.md) identifies. Embeddings, regression outputs and hidden layers stay unchanged.
+So does a linear model whose median feature is rare, which was the cost of the first attempt. Simulated with 4 workers, 20 x 40, a plain loss and eight classes, as means of seeds 0 and 1:
+
+| Before, and after | RMSprop | Adagrad | Adamax |
+|---|--:|--:|--:|
+| Linear probe, two classes per worker | 50.7, 74.0 | 44.4, 73.3 | 54.2, 73.4 |
+| MLP, two classes per worker | 68.3, 71.2 | 68.2, 71.4 | 70.1, 71.3 |
+| Linear model, IID words | 88.4, 88.4 | 88.3, 88.2 | 86.7, 86.7 |
+| MLP, IID, 40 classes with Zipf frequencies | 82.1, 81.6 | 81.9, 81.1 | 80.8, 79.9 |
+
+**The last row is the cost,** and it is above the allowed 0.5: a worker cannot tell a class that is rare everywhere from one that only it lacks. Leaving the optimizers alone was up to 1.1 behind plain averaging, and 1.6 with `AdjustedLoss`, which does not cure the bias (53.5 on the probe).
+
+What failed: one mean per feature reaches only 62.1 on the probe. Adamax's maximum does not show how often a word occurs, and lost 4 points on words until its first moment decided what is rare.
+`test_other_adaptive_optimizers_keep_the_small_gradient_of_an_absent_class_small` shows the fix.
 
 ## Settings
 

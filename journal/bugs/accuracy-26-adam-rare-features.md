@@ -71,3 +71,17 @@ Simulated with plain averaging of 4 workers, 20 x 40, AdamW, 2,000 words with Zi
 
 I first reused the linear model's rule, and it recovered only a third of the loss. The linear model keeps it, since its input layer is also its output layer, where a mean per feature costs up to 9 points under skew.
 IID runs remain 0.4 and 1.1 below `"element"`. The large column of a linear model is still open.
+
+## A band around the median feature (not adopted)
+
+Features within a factor of 3 of the median feature share a mean, and the others keep their own. Simulated linear models with AdamW, 4 workers and 20 x 40, as means of seeds 0 and 1:
+
+| Rule | Words, IID | Words, two classes | Probe, two classes | One large column | 400 one-hot columns |
+|---|--:|--:|--:|--:|--:|
+| `"element"` | 88.4 | 84.5 | 46.1 | 65.6 | 66.4 |
+| Today's | 86.2 | 85.7 | 74.1 | 72.3 | 66.3 |
+| One mean per feature | 87.6 | 84.2 | 60.9 | 70.9 | 70.3 |
+| The band | 87.4 | 82.8 | 71.3 | 72.1 | 70.3 |
+| The band, and unchanged elements outside it | 87.8 | 79.9 | 70.3 | 71.2 | 66.8 |
+
+No rule is within 0.5 of `"element"` on IID words, and each that comes nearer loses more under skew. The missing fact is whether the shards are skewed, which no worker knows.

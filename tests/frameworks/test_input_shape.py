@@ -58,7 +58,8 @@ def test_trainer_preconditions_each_step_on_the_committed_model(tmp_path, train)
     expected = copy.deepcopy(model.network)
     optimizer = torch.optim.SGD(expected.parameters(), RATE)
     preconditioner = Preconditioner(expected, (8,))
-    optimizer.register_step_pre_hook(lambda optimizer, *_: preconditioner.transform_gradients(optimizer))
+    preconditioner.masks.unmasked_weights = set(preconditioner.bases)
+    optimizer.register_step_pre_hook(lambda optimizer, *_: preconditioner.transform_gradients(optimizer, 1.3))
     commits = []
     for round_number in range(1, ROUNDS + 1):
         commits.append({tensor: tensor.detach().clone() for tensor in expected.state_dict(keep_vars=True).values()})

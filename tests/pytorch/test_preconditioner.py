@@ -139,7 +139,8 @@ def test_worker_takes_the_bases_from_an_earlier_committed_model(tmp_path, has_cl
     optimizers = [torch.optim.SGD(model.parameters(), 0.1) for model in models]
     batches = create_batches(0, count=4)
     preconditioner = Preconditioner(models[0], (8,))
-    optimizers[0].register_step_pre_hook(lambda optimizer, *_: preconditioner.transform_gradients(optimizer))
+    preconditioner.masks.unmasked_weights = set(preconditioner.bases)
+    optimizers[0].register_step_pre_hook(lambda optimizer, *_: preconditioner.transform_gradients(optimizer, 1.3))
     commits = []
     for source_round in 0, 0, 1, 2, 3, 4, 4, 4, 4, 8:
         commits.append({tensor: tensor.detach().clone() for tensor in model.state_dict(keep_vars=True).values()})
@@ -158,6 +159,33 @@ def test_worker_takes_the_bases_from_an_earlier_committed_model(tmp_path, has_cl
         for batch in worker.iterate(batches):
             optimizers[1].step(compute_gradients) if has_closure else take_step(models[1], optimizers[1], batch)
     torch.testing.assert_close(models[1].state_dict(), models[0].state_dict(), rtol=0, atol=1e-4)
+
+
+@pytest.mark.parametrize("method", ["in place", "data", "assignment", "hook", "compiled"])
+def test_weights_whose_gradients_the_script_masks_do_not_move(tmp_path, method):
+    """WRONG-1330"""
+    model = create_classifier()
+    weight, initial = model[3].weight, model[3].weight.detach().clone()
+    mask = torch.rand(weight.shape, generator=torch.Generator().manual_seed(0)) < 0.5
+    mask[:, 0] = False
+    optimizer = torch.optim.Adam(model.parameters(), 0.01)
+    step = torch.compile(optimizer.step, backend="eager") if method == "compiled" else None
+    if method == "hook":
+        weight.register_hook(lambda gradient: gradient * mask)
+    with (
+        start_cluster(tmp_path, model, rounds=2, local_steps=3, algorithm=PLAIN_AVERAGE) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0, input_shape=(8,)) as worker,
+    ):
+        for inputs, labels in worker.iterate(create_batches(0)):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(inputs), labels).backward()
+            if method == "assignment":
+                weight.grad = weight.grad * mask
+            elif method != "hook":
+                (weight.grad.data if method == "data" else weight.grad).mul_(mask)
+            (step or optimizer.step)()
+    assert torch.equal(weight[~mask], initial[~mask]) and (weight != initial)[mask].any()
+    assert not model[0].weight._backward_hooks
 
 
 def test_values_that_a_model_caches_in_evaluation_mode_are_dropped():

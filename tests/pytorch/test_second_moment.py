@@ -1,3 +1,5 @@
+from functools import partial
+
 import pytest
 import torch
 from torch import nn
@@ -25,40 +27,41 @@ def test_only_the_selected_tensors_get_one_second_moment(second_moment, expected
     assert [name for name, moment in moments.items() if moment.min() == moment.max()] == expected_names
 
 
-@pytest.mark.xfail(strict=True, reason="ACCURACY-15: these optimizers scale up the gradient of an absent class")
-@pytest.mark.parametrize("create_optimizer", [torch.optim.RMSprop, torch.optim.Adagrad, torch.optim.Adamax])
-def test_other_adaptive_optimizers_keep_a_small_gradient_small(create_optimizer):
-    parameter = nn.Parameter(torch.zeros(2))
-    optimizer = create_optimizer([parameter])
+OTHER_OPTIMIZERS = [torch.optim.RMSprop, torch.optim.Adagrad, torch.optim.Adamax]
+
+
+def measure_last_step(optimizer_class, gradient, is_linear=False):
+    weight = nn.Parameter(torch.zeros_like(gradient))
+    optimizer, logit_rows = optimizer_class([weight]), LogitRows([weight])
     for step_index in range(40):
-        previous = parameter.detach().clone()
-        parameter.grad = torch.tensor([1.0, 0.01])
+        previous = weight.detach().clone()
+        weight.grad = gradient.clone()
         optimizer.step()
-        average_second_moments(optimizer, {parameter}, step_index)
-    large_step, small_step = (previous - parameter.detach()).tolist()
-    assert 0 < small_step < 0.1 * large_step
+        average_second_moments(optimizer, {weight}, step_index, weight if is_linear else None, logit_rows=logit_rows)
+    return previous - weight.detach()
 
 
-@pytest.mark.parametrize("optimizer_class", [torch.optim.RMSprop, torch.optim.Adagrad, torch.optim.Adamax])
-def test_other_adaptive_optimizers_keep_the_full_step_of_a_rare_feature(optimizer_class):
+@pytest.mark.parametrize("is_linear", [False, True])
+@pytest.mark.parametrize("optimizer_class", [*OTHER_OPTIMIZERS, partial(torch.optim.RMSprop, centered=True)])
+def test_other_adaptive_optimizers_keep_the_small_gradient_of_an_absent_class_small(optimizer_class, is_linear):
+    """ACCURACY-15"""
+    steps = measure_last_step(optimizer_class, torch.tensor([1.0, 0.01, -1.01]).outer(torch.ones(3)), is_linear)
+    assert 0 < steps[1, 0] < 0.1 * steps[0, 0]
+
+
+@pytest.mark.parametrize("optimizer_class", OTHER_OPTIMIZERS)
+@pytest.mark.parametrize(("rows", "is_linear"), [([1.0, 0.01, -1.01], True), ([1.0, 0.01, 1], False)])
+def test_other_adaptive_optimizers_are_unchanged_on_rare_features_or_without_a_softmax(
+    optimizer_class, rows, is_linear
+):
     """ACCURACY-21"""
-    weight = nn.Parameter(torch.zeros(3, 2))
-    optimizer = optimizer_class([weight])
-    for step_index in range(40):
-        weight.grad = torch.tensor([1.0, 0.01]).repeat(3, 1)
-        optimizer.step()
-        average_second_moments(optimizer, {weight}, step_index)
-    torch.testing.assert_close(weight[:, 1], weight[:, 0], rtol=1e-3, atol=0)
+    steps = measure_last_step(optimizer_class, torch.tensor(rows).outer(torch.tensor([1, 0.01, 0.01])), is_linear).abs()
+    assert steps.min() > 0.99 * steps.max()
 
 
 def test_centered_rmsprop_keeps_a_positive_variance():
-    parameter = nn.Parameter(torch.zeros(10))
-    optimizer = torch.optim.RMSprop([parameter], centered=True)
-    for step_index in range(300):
-        parameter.grad = torch.eye(10)[0]
-        optimizer.step()
-        average_second_moments(optimizer, {parameter}, step_index)
-    assert parameter.isfinite().all()
+    gradient = torch.tensor([1.0, -1] + [1e-3, -1e-3] * 100).outer(torch.ones(2))
+    assert measure_last_step(partial(torch.optim.RMSprop, centered=True, alpha=0.9), gradient).isfinite().all()
 
 
 @pytest.mark.parametrize("optimizer_class", [torch.optim.Adam, torch.optim.Adamax])
@@ -90,16 +93,21 @@ def test_normalized_first_moment_of_adopt_does_not_raise_its_second_moment():
     assert second_moment.tolist() == pytest.approx([2e-6, 2e-6])
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-1106: only a softmax is told apart from outputs with large gradients")
-def test_logits_keep_their_step_beside_an_unnormalized_regression_output():
-    weight = nn.Parameter(torch.zeros(9, 4))
-    optimizer = torch.optim.Adam([weight], lr=1)
+SMALL_SCALES = pytest.mark.xfail(strict=True, reason="WRONG-1106: gradients below 1 may be those of sigmoid outputs")
+
+
+@pytest.mark.parametrize(
+    "scales", [[0.1] * 8 + [100], [10] * 8 + [1e4], pytest.param([1e-3] * 8 + [0.5], marks=SMALL_SCALES)]
+)
+def test_outputs_keep_their_step_beside_an_unnormalized_regression_output(scales):
+    layer = nn.Linear(4, 9)
+    optimizer, logit_rows = torch.optim.Adam(layer.parameters(), lr=1), LogitRows(list(layer.parameters()))
     for step_index in range(40):
-        previous = weight.detach().clone()
-        weight.grad = torch.tensor([1.0] * 8 + [1000]).outer(torch.ones(4))
+        previous = layer.weight.detach().clone()
+        layer.weight.grad, layer.bias.grad = torch.tensor(scales).outer(torch.ones(4)), torch.tensor(scales) * 1.0
         optimizer.step()
-        average_second_moments(optimizer, {weight}, step_index, logit_rows=LogitRows([weight]))
-    assert (previous - weight.detach())[0, 0] > 0.3
+        average_second_moments(optimizer, set(layer.parameters()), step_index, logit_rows=logit_rows)
+    assert (previous - layer.weight.detach())[0, 0] > 0.3
 
 
 def train_output_layer(layer, compute_loss, **options):

@@ -17,13 +17,20 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array
+from pullpush.worker.torch.gradient_masks import GradientMasks
 
 RANK = 16
 """The largest eigenvalues of a layer's input covariance are lowered to the eigenvalue of this rank."""
 _MIN_STEP_FACTOR = 0.01
 """The smallest factor on a direction's step, so that a layer whose inputs have a rank below RANK still trains."""
+_SCALE_RANGE = (1.3, 1.0)
+_SCALE_OUTER_GAINS = (2.0, 4.0)
+"""The factor on a transformed gradient falls between these outer gains. Without it, the shorter steps cost a run that
+is too short to converge up to 3 points. A factor of 2 diverges at high learning rates.
+"""
 _MAX_SQUARED_NORM = 1.005
 """The limit on the squared spectral norm of a state's directions. Below it, no gradient is enlarged or reversed."""
 _MEASUREMENT_INTERVALS = {0: 1, 4: 4, 64: 8, 128: 16}
@@ -60,6 +67,13 @@ def get_source_round(round_number: int) -> int:
     """
     newest = max(round_number - 2, 0)
     return newest - newest % max(interval for first, interval in _MEASUREMENT_INTERVALS.items() if first <= newest)
+
+
+def compute_gradient_scale(settings: ResolvedSettings) -> float:
+    """Returns the factor on each transformed gradient. It is 1 if the outer step lengthens the updates enough."""
+    return round(
+        float(np.interp(settings.outer_rate / (1 - settings.outer_momentum), _SCALE_OUTER_GAINS, _SCALE_RANGE)), 2
+    )
 
 
 def _draw_noise(*shape: int) -> Tensor:
@@ -172,6 +186,7 @@ class Preconditioner:
         if not hasattr(torch.compiler, "set_stance"):
             raise ConfigError(f"input_shape needs torch 2.6 or later, got {torch.__version__}")
         self.bases: dict[Tensor, Basis] = {}
+        self.masks = GradientMasks()
         self._spectra: dict[int, _Spectrum] = {}
         """By index in `_layers`."""
         self._measured_round: int | None = None
@@ -264,17 +279,28 @@ class Preconditioner:
             raise ValueError(f"the state has the unknown {min(unknown_names)!r}")
 
     @torch.no_grad()
-    def transform_gradients(self, optimizer: torch.optim.Optimizer) -> None:
-        """Call before each step of `optimizer`."""
+    def transform_gradients(self, optimizer: torch.optim.Optimizer, scale: float = 1.0) -> None:
+        """Call before each step of `optimizer`, with the result of `compute_gradient_scale`.
+
+        The zeros of a gradient stay zero, unless `masks` has found that the script does not mask it.
+        """
         for group in optimizer.param_groups:
             for weight in group["params"]:
                 if (basis := self.bases.get(weight)) and (gradient := weight.grad) is not None:
-                    if not gradient.is_contiguous():
-                        gradient += (gradient.flatten(1) @ basis.directions @ basis.changes).view(gradient.shape)
-                        continue
+                    if weight in self.masks.hooks:
+                        self.masks.compare_gradient(weight, gradient)
+                    is_zero = None if weight in self.masks.unmasked_weights else gradient == 0
                     rows = gradient.flatten(1)
-                    products = rows.mm(basis.directions)  # Autocast may be on.
-                    rows.addmm_(products if products.dtype is rows.dtype else products.to(rows.dtype), basis.changes)
+                    if gradient.is_contiguous():
+                        products = rows.mm(basis.directions)  # Autocast may be on.
+                        products = products if products.dtype is rows.dtype else products.to(rows.dtype)
+                        rows.addmm_(products, basis.changes, beta=scale, alpha=scale)
+                    else:
+                        gradient += (rows @ basis.directions @ basis.changes).view(gradient.shape)
+                        if scale != 1:
+                            gradient *= scale
+                    if is_zero is not None:
+                        gradient.masked_fill_(is_zero, 0)
 
     def _record_spectrum(
         self, index: int, layer: nn.Linear | nn.Conv2d, arguments: tuple[Any, ...], options: dict[str, Any]

@@ -21,6 +21,8 @@ MAX_STEP_SIZE = 3.0
 """The largest step, in learning rates; about Adam's own bound. Without it a rarely used row could step by 90."""
 _RARE_FEATURE_RATIO = 0.3
 """A feature is rare if its mean second moment is below this fraction of the tensor's."""
+_ADAGRAD_DECAY = 0.999
+"""Gives Adagrad, whose sum never decays, the averaging interval of Adam."""
 
 
 def get_averaging_interval(decay: float) -> int:
@@ -79,15 +81,22 @@ def average_second_moments(
 
     A rare input feature of `linear_weight` gets its own mean, or the frequent features would set its step. If any other
     weight in `feature_axes` has a rare feature, each of its features gets its own mean. Only `logit_rows`
-    share a mean in their layer, and each of its other rows gets its own.
+    share a mean in their layer, and each of its other rows gets its own. RMSprop, Adagrad and Adamax change only the
+    rows of a softmax.
     """
     # ADOPT clips its own steps, and its first moment is not in units of the gradient.
     is_adopt = any(base.__name__.lower() == "adopt" for base in type(optimizer).__mro__)
     for group in optimizer.param_groups:
-        if "betas" not in group or step_index % get_averaging_interval(float(group["betas"][1])) != 0:
+        if not (kind := _describe_moment(optimizer, group)) or step_index % get_averaging_interval(kind[1]) != 0:
             continue
         if parameters and logit_rows and logit_rows.is_pending:
-            logit_rows.find_indices(optimizer)
+            logit_rows.find_indices(optimizer, kind[0], group)
+        if kind[0] != "exp_avg_sq":
+            if logit_rows:
+                for parameter in set(logit_rows.softmax_parameters).intersection(group["params"]):
+                    rows = logit_rows.indices.get(parameter, slice(None))
+                    _average_softmax_moment(optimizer.state[parameter], kind[0], rows, parameter is linear_weight)
+            continue
         for parameter in parameters.intersection(group["params"]):
             state = optimizer.state.get(parameter, {})
             if (second_moment := state.get("exp_avg_sq")) is not None:
@@ -100,6 +109,30 @@ def average_second_moments(
                     second_moment[indices] = shared
                 if not is_adopt:
                     _bound_step(state, *map(float, group["betas"][:2]))
+
+
+def _describe_moment(optimizer: torch.optim.Optimizer, group: dict[str, Any]) -> tuple[str, float] | None:
+    """Returns the state's key of the second moment, and its decay per step; None for an optimizer without one."""
+    if "betas" in group:
+        return "exp_inf" if isinstance(optimizer, torch.optim.Adamax) else "exp_avg_sq", float(group["betas"][1])
+    if isinstance(optimizer, torch.optim.RMSprop):
+        return "square_avg", float(group["alpha"])
+    return ("sum", _ADAGRAD_DECAY) if isinstance(optimizer, torch.optim.Adagrad) else None
+
+
+def _average_softmax_moment(state: dict[str, Any], name: str, rows: torch.Tensor | slice, is_linear: bool) -> None:
+    """Averages `state[name][rows]`, except in a linear model whose features are mostly rare, as in a bag of words."""
+    if name not in state:  # A frozen bias has no state.
+        return
+    squared_means = state["grad_avg"][rows].square() if "grad_avg" in state else 0  # Centered RMSprop subtracts them.
+    values = state[name][rows] - squared_means
+    averages = values.clone()
+    _average_moment(averages, is_linear, None)
+    if is_linear:
+        # Adamax's maximum does not show how often a feature occurs.
+        feature_means = (state["exp_avg"][rows].square() if name == "exp_inf" else values).mean(0)
+        averages = values.where(feature_means.median() < _RARE_FEATURE_RATIO * feature_means.mean(), averages)
+    state[name][rows] = averages + squared_means
 
 
 def _average_moment(second_moment: torch.Tensor, is_linear: bool, feature_axis: int | None) -> None:

@@ -18,7 +18,7 @@ from pullpush.worker.torch.master_weights import MasterWeightDetector
 from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
 from pullpush.worker.torch.parameter_bounds import ParameterBounds
-from pullpush.worker.torch.preconditioner import Preconditioner
+from pullpush.worker.torch.preconditioner import Preconditioner, compute_gradient_scale
 from pullpush.worker.torch.schedule_group import ScheduleGroup
 from pullpush.worker.torch.second_moment import (
     average_second_moments,
@@ -60,6 +60,7 @@ class StepHooks:
         self._batch_norm = batch_norm
         self._rollback = rollback
         self._preconditioner = preconditioner
+        self._gradient_scale = compute_gradient_scale(arrays.algorithm)
         self._bounds = bounds
         self._corrections: list[DriftCorrection]
         self._average_second_moments: Callable[..., None]
@@ -78,6 +79,8 @@ class StepHooks:
     def close(self) -> None:
         """Detaches from the optimizers."""
         self._bounds.close()
+        if self._preconditioner:
+            self._preconditioner.masks.observe_weights(())
         for hook in self._hooks:
             hook.remove()
 
@@ -86,6 +89,8 @@ class StepHooks:
         self.write_back_detector.record_weights()
         self._master_weights.record_start()
         self._bounds.is_pending = True
+        if self._preconditioner:
+            self._preconditioner.masks.observe_weights(self._preconditioner.bases)
         self._corrections = [DriftCorrection(self._model, member, self._arrays) for member in self._members]
         self._average_second_moments = partial(
             average_second_moments,
@@ -183,7 +188,7 @@ class StepHooks:
             self._master_weights.check_first_step()
         self._batch_norm.begin_step(index)
         if self._preconditioner:
-            self._preconditioner.transform_gradients(self._members[index])
+            self._preconditioner.transform_gradients(self._members[index], self._gradient_scale)
 
     def _record_step(self, index: int, optimizer: Optimizer, *arguments: object) -> None:
         # The hooks can run twice for an optimizer that calls `super().step()`.
