@@ -8,7 +8,6 @@ Any other option, such as --finish-by, goes to `run`.
 
 import argparse
 import contextlib
-import itertools
 import json
 import random
 import shutil
@@ -21,7 +20,7 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
-from harness.faults.auditor_links import get_cut_path
+from harness.faults.auditor_links import cut_links, kill_replays
 from pullpush import Client, UnavailableError
 from pullpush.config import Config
 from pullpush.inspection.audits import describe_audit_event
@@ -43,17 +42,6 @@ def find_child(launcher: psutil.Process, log_name: str) -> psutil.Process | None
     return None
 
 
-def kill_replays(auditor: psutil.Process, generator: random.Random) -> None:
-    """Kills scripts at random for up to 10 s, as the kernel does while the auditor's machine lacks memory."""
-    for _ in range(generator.randrange(50)):
-        supervisors = [supervisor for server in auditor.children() for supervisor in server.children()]
-        for supervisor in supervisors:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                for script in supervisor.children() if generator.random() < 0.5 else ():
-                    script.kill()
-        time.sleep(0.2)
-
-
 def inject_fault(fault: str, launcher: psutil.Process, client: Client, generator: random.Random) -> bool:
     """Returns whether the target was running."""
     action, role = fault.split("-")
@@ -66,13 +54,7 @@ def inject_fault(fault: str, launcher: psutil.Process, client: Client, generator
         replace(Config.load(config.path).document, workers=workers).save(config.path)
         return True
     if action == "cut":
-        for path in config.path.parent.glob("cut-*"):
-            path.unlink()
-        worker, sites = generator.randrange(config.worker_count), config.worker_sites
-        workers = [worker] if role == "worker" else [index for index, site in enumerate(sites) if site == sites[worker]]
-        auditors = list(config.auditors) if role == "worker" else [generator.choice(list(config.auditors))]
-        for index, auditor in itertools.product(workers, auditors):
-            get_cut_path(config, index, auditor).touch()
+        cut_links(config, generator, is_site=role == "site")
         return True
     names = {
         "worker": config.worker_hosts,
@@ -84,7 +66,7 @@ def inject_fault(fault: str, launcher: psutil.Process, client: Client, generator
         name = client.get_status().leader if role == "leader" else generator.choice(names[role])
         if process := find_child(launcher, name):
             if role == "replay":
-                kill_replays(process, generator)
+                kill_replays(process.pid, generator, generator.uniform(0, 10))
             elif action == "wipe":
                 process.kill()
                 shutil.rmtree(config.resolve_path("data", "states", name), ignore_errors=True)
@@ -126,9 +108,20 @@ def main() -> None:
     parser.add_argument("--step-seconds", type=float, default=0, help="a sleep that leaves the cores to the auditors")
     parser.add_argument("--seed", type=int, default=70)
     arguments, run_options = parser.parse_known_args()
-    options = ["--workers", arguments.workers, "--auditors", arguments.auditors, "--quorum", arguments.workers // 2]
-    options += ["--sites", 2, "--rounds", 10**5, "--local-steps", _LOCAL_STEPS, "--seed", arguments.seed, "--etcd"]
     deadline_seconds = 0.4 + 1.3 * _LOCAL_STEPS * arguments.step_seconds
+    round_count = int(3 * arguments.seconds / deadline_seconds) + 100  # Each replay previews the whole schedule.
+    options = ["--workers", arguments.workers, "--auditors", arguments.auditors, "--quorum", arguments.workers // 2]
+    options += [
+        "--sites",
+        2,
+        "--rounds",
+        round_count,
+        "--local-steps",
+        _LOCAL_STEPS,
+        "--seed",
+        arguments.seed,
+        "--etcd",
+    ]
     options += ["--set", f"run.deadline_seconds={deadline_seconds}", "--output-directory", arguments.directory]
     script = [sys.executable, "-m", "benchmarks.audited_script", arguments.recipe, arguments.step_seconds]
     command = list(map(str, [sys.executable, "-m", "pullpush.cli", "run", *options, *run_options, "--", *script]))

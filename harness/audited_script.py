@@ -71,6 +71,8 @@ def disturb_step(worker, behavior):
 
 
 def train(scenario, behavior, index):
+    if prepare_process := behavior.get("prepare_process"):
+        prepare_process(index)
     model = create_model()
     optimizer, scheduler = create_optimizer(scenario, model)
     scaler = torch.amp.GradScaler("cpu", growth_interval=3, enabled=scenario == "adam")

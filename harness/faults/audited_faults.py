@@ -15,17 +15,20 @@ from harness.audited_runs import AUDITED_SETTINGS, AuditedRun
 from harness.audited_script import create_model
 from harness.faults import checker
 from harness.faults.audit_checks import find_audit_violations
+from harness.faults.auditor_links import cut_links, install_link_cuts, kill_replays
 from harness.faults.disk import summarize_disk
 from harness.faults.history import HistoryReader
 from harness.faults.membership_checks import check_membership_versions
 from harness.faults.workload import run_reader
 from harness.torch_training import save_module
-from pullpush import Client
+from pullpush import Client, load_worker_config
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
 
 HONEST_BEHAVIOR = {"step_seconds": 0.01, "pause_rate": 0.01, "pause_seconds": 0.8, "divergence_rate": 0.002}
 FAULT_WEIGHTS = {"kill worker": 8, "pause worker": 4, "kill leader": 1, "kill server": 1, "kill auditor": 0.5}
+AUDIT_FAULTS = ("cut site", "cut worker", "kill replays", "pause auditor", "kill leader", "kill auditor")
+"""The faults for which no worker may be blamed. A cut lasts until the next one."""
 _RUN = RunSettings(rounds=20_000, local_steps=8, min_local_steps=2, quorum=3, deadline_seconds=0.3, seed=0)
 _FAULT_INTERVAL_SECONDS = 2
 _READER_INTERVAL_SECONDS = 1.0
@@ -54,11 +57,15 @@ class AuditedFaultRun:
         run.wait_until(lambda: time.monotonic() > deadline)
         fault = fault or generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))[0]
         self.fault_counts[fault] += 1
-        kind = "auditor" if fault == "kill auditor" else "worker"
+        kind = "auditor" if fault.endswith(("auditor", "replays")) else "worker"
         process = generator.choice([process for name, process in run.processes.items() if name.startswith(kind)])
         if fault in ("kill worker", "kill auditor"):
             process.kill()
-        elif fault == "pause worker" and process.is_alive():
+        elif fault in ("cut site", "cut worker"):
+            cut_links(run.config, generator, is_site=fault == "cut site")
+        elif fault == "kill replays":
+            kill_replays(process.pid, generator, 3)
+        elif fault in ("pause worker", "pause auditor") and process.is_alive():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(process.pid, signal.SIGSTOP)
                 time.sleep(generator.uniform(0.2, 2))
@@ -87,12 +94,17 @@ class AuditedFaultRun:
         return {name: messages for name, messages in violations.items() if messages}
 
 
+def _install_link_cuts(index):
+    install_link_cuts(load_worker_config(), index)
+
+
 @contextlib.contextmanager
-def start_audited_fault_run(directory, scenario, seed, attackers=()):
+def start_audited_fault_run(directory, scenario, seed, attackers=(), **options):
     """Yields once an audit has ended. The scenarios are those of audited_script.py."""
-    options = {"worker_count": 5, "site_count": 2, "auditor_count": 2, "use_etcd": True}
-    behaviors = {"all": HONEST_BEHAVIOR} | dict.fromkeys(attackers, HONEST_BEHAVIOR | {"shift": 1e-3})
-    with LocalCluster.create(directory, _RUN, algorithm=AUDITED_SETTINGS, **options) as cluster:
+    defaults = {"worker_count": 5, "site_count": 2, "auditor_count": 2, "use_etcd": True, "algorithm": AUDITED_SETTINGS}
+    honest = HONEST_BEHAVIOR | {"prepare_process": _install_link_cuts}
+    behaviors = {"all": honest} | dict.fromkeys(attackers, honest | {"shift": 1e-3})
+    with LocalCluster.create(directory, _RUN, **(defaults | options)) as cluster:
         config = cluster.config
         save_module(config.initial_model_path, create_model())
         cluster.start()
