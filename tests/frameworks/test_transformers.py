@@ -114,6 +114,20 @@ def test_epoch_is_an_integer_at_its_start_and_end(tmp_path):
     assert epochs == [0, 0, 0.25, 0.5, 0.75, 1, 1, 1, 1.5, 2, 2, 2, 2.5, 3]
 
 
+def test_first_step_of_a_restart_has_the_epoch_of_an_uninterrupted_worker(tmp_path):
+    """WRONG-1350. A replay's first step would otherwise differ from the worker's."""
+    epochs = []
+
+    class Recorder(transformers.TrainerCallback):
+        on_pre_optimizer_step = lambda self, args, state, *_, **__: epochs.append(state.epoch)  # noqa: E731
+
+    with start_cluster(tmp_path / "run", model := Classifier(2), rounds=4, local_steps=4) as cluster:
+        with pytest.raises(Interruption):
+            train(model, tmp_path, cluster.config.path)
+        train(Classifier(), tmp_path, cluster.config.path, Recorder())
+    assert epochs[:2] == [0.5, 0.625]
+
+
 def test_restart_unfreezes_what_a_later_callback_freezes_at_the_start(tmp_path):
     """WRONG-1353"""
 

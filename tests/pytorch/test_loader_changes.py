@@ -258,6 +258,13 @@ def test_set_epoch_of_the_script_does_not_reopen_a_stream(allow_repeats):
     assert stream.opening_count == 1 and [index for index, _ in epochs[0] + epochs[1]] == list(range(12))
 
 
+def test_script_that_opens_a_persistent_stream_does_not_rewind_it():
+    """WRONG-1354"""
+    loader = DataLoader(SettingsStream(), None, num_workers=1, persistent_workers=True)
+    epochs = read_epochs(loader, lambda _: next(iter(loader)))
+    assert [index for index, _ in epochs[0] + epochs[1]] == list(range(12))
+
+
 def test_first_use_of_a_streams_class_is_no_change():
     """WRONG-1266"""
 

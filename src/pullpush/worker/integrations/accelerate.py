@@ -37,9 +37,18 @@ def unwrap_scheduler(scheduler: Any) -> Any:
 
 def unwrap_loader(loader: Any) -> tuple[Any, Callable[[Any], Any] | None]:
     """Returns the inner loader, since the wrapper reads ahead, and a function that each batch must pass through."""
-    if not _is_instance(loader, "data_loader", "DataLoaderShard") or isinstance(loader.dataset, IterableDataset):
+    if not _is_instance(loader, "data_loader", "DataLoaderStateMixin"):
         return loader, None
+    if not _is_instance(loader, "data_loader", "DataLoaderShard") or isinstance(loader.dataset, IterableDataset):
+        return loader, partial(_activate_stream, loader)
     return loader.base_dataloader, partial(_prepare_batch, loader)
+
+
+def _activate_stream(loader: Any, batch: Any) -> Any:
+    """Makes the open `loader` the active one if a validation has left another at its end."""
+    if loader.gradient_state.end_of_dataloader and not loader.end_of_dataloader:
+        loader.begin()
+    return batch
 
 
 def _prepare_batch(loader: Any, batch: Any) -> Any:

@@ -207,10 +207,10 @@ class _StreamSource(BatchSource):
     """
 
     is_stream = True
+    _persistent_iterator: Any = None
 
-    def restart(self) -> None:
-        if isinstance(self.loader, DataLoader):
-            self.loader._iterator = None
+    def close(self) -> None:
+        self._persistent_iterator = None
 
     def locate_position(self, position: int) -> tuple[int, int]:
         offset = 0 if self._has_shuffling_sampler() else _divide_position(position, self.loader)[1]
@@ -229,8 +229,22 @@ class _StreamSource(BatchSource):
     def _generate_batches(self, epoch: int) -> Iterator[Any]:
         self._begin_epoch(epoch)
         if isinstance(self.loader, DataLoader) and _has_set_epoch(self.loader.dataset):
-            self.loader._iterator = None  # Persistent workers keep their copies of the dataset, so they must restart.
-        return self._seed_items(self.loader, Purpose.STEP, epoch)
+            self.restart()  # Persistent workers keep their copies of the dataset.
+        return self._seed_items(self._iterate_loader(), Purpose.STEP, epoch)
+
+    def _iterate_loader(self) -> Iterator[Any]:
+        """Takes a persistent iterator out of the loader, since the script's own `iter(loader)` would rewind it."""
+        owner = getattr(self.loader, "base_dataloader", self.loader)  # Accelerate's wrapper
+        batches = self.loader
+        if isinstance(owner, DataLoader) and owner.persistent_workers and not hasattr(owner, "next_iter_state"):
+            owner._iterator = self._persistent_iterator
+            batches = iter(self.loader)
+            first_batches = list(itertools.islice(batches, 1))
+            self._persistent_iterator, owner._iterator = owner._iterator, None
+            while first_batches:
+                yield first_batches.pop()
+        for batch in batches:  # noqa: UP028 (`yield from` would close a stream that is its own iterator)
+            yield batch
 
 
 class _RepeatingSource(_StreamSource):
@@ -244,6 +258,9 @@ class _RepeatingSource(_StreamSource):
 
 class _StatefulSource(_StreamSource):
     """torchdata's StatefulDataLoader. The script may save its state, so the batches must come from the loader."""
+
+    def restart(self) -> None:
+        self.loader._iterator = None
 
     def locate_position(self, position: int) -> tuple[int, int]:
         if self.loader.next_iter_state is not None:
