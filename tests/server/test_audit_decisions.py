@@ -168,12 +168,18 @@ def test_no_audit_includes_or_spans_a_calibration_round_and_it_leaves_the_tolera
     assert not fleet.state.histories.reset_rates.any()
 
 
-@pytest.mark.parametrize(("round_steps", "steps"), [(100, 100), (100, 40), (30, 30), (30, 12), (30, 50)])
-def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has_shortened(round_steps, steps):
+@pytest.mark.parametrize(
+    ("round_steps", "steps", "gain_factor"),
+    [(100, 100, 1), (100, 40, 1), (30, 30, 1), (30, 12, 1), (30, 50, 1), (100, 100, 0.4)],
+)
+def test_leader_expects_the_drift_gain_of_a_worker_in_a_shortened_round_or_after_an_edit(
+    round_steps, steps, gain_factor
+):
+    """`finish_by` shortens a round. WRONG-1310: a worker keeps its `gain_factor` in a round with new shard sizes."""
     fleet = AuditFleet(1, tensor_count=1)
     rate_sums = np.array([0.1 * steps], np.float32)
     claim = ReplayClaim(state_hash="", batch_count=steps, is_reset=True, rate_sums=rate_sums.tobytes())
-    header = replace(create_header(1), steps=steps, replay=claim)
+    header = replace(create_header(1), steps=steps, replay=replace(claim, gain_factor=gain_factor))
     audits = SealedAudits(
         history=AuditHistory(fleet.state),
         parent_aggregate=np.full((1, 32), np.nan, np.float32),
@@ -188,11 +194,11 @@ def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has
         shard_sizes=[1.0],
         is_in_use=np.ones(1, bool),
         has_auditor=np.ones(1, bool),
-        has_other_shards=False,
+        has_other_shards=gain_factor != 1,
         events=(),
     )
     weights = audits.weigh_round(fleet.create_inputs(step_fractions={0: steps / 100}).sealed, 1, is_calibration=False)
-    worker = ConsensusState(fleet.settings, np.zeros(1, np.int64))
+    worker = ConsensusState(fleet.settings, np.zeros(1, np.int64), gain_factor)
     worker.record_work(rate_sums, min(steps / round_steps, 1))
     assert weights.history.state.histories.last_gains[0] == pytest.approx(worker._block_gains)
 

@@ -13,7 +13,7 @@ from aiohttp import ClientResponse, StreamReader
 
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, start_task
 from pullpush.errors import RefusedError, UnavailableError
-from pullpush.protocol import state_routes
+from pullpush.protocol import routes
 from pullpush.transport.service import Call
 
 STATE_TIMEOUT_SECONDS = 30.0
@@ -127,7 +127,7 @@ class StateInbox:
         upload_count = 0
         while not delivery.is_done and upload_count < _MAX_RELAYED_UPLOAD_COUNT:
             with contextlib.suppress(*TRANSIENT_ERRORS):
-                async with self._request_leader(state_routes.FETCH_STATE.get_path(*delivery.key)) as response:
+                async with self._request_leader(routes.FETCH_STATE.get_path(*delivery.key)) as response:
                     upload_count += 1
                     # A later upload cancels only this task.
                     size, content = response.content_length or 0, response.content

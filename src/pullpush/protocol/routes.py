@@ -136,6 +136,10 @@ LOWER_LEASE_FACTOR = MessageRoute[int, bool]("lower-lease-factor", _COORDINATOR)
 """Both tell a coordinator the sender's `LeaseBackoff.factor`."""
 POLL_AUDIT = MessageRoute[AuditorPoll, AuditTask | None]("poll-audit", _AUDITOR)
 REPORT_AUDIT = MessageRoute[AuditReport, bool]("report-audit", _AUDITOR)
+RELAY_STATE = Route("relay-state", _WORKER)
+"""Like STORE_STATE, for a worker that cannot reach the auditor. The body becomes the reply to FETCH_STATE."""
+FETCH_STATE = Route("fetch-state", _AUDITOR)
+"""Has the same arguments, and waits for the worker's RELAY_STATE."""
 PARDON = MessageRoute[set[int], bool]("pardon", _OPERATOR)
 
 # Auditors. The arguments of the path are the audit's id and the round.

@@ -11,7 +11,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, start_task
-from pullpush.protocol import routes, state_routes
+from pullpush.protocol import routes
 from pullpush.protocol.audit import StateRequest
 from pullpush.transport.credentials import Identity
 from pullpush.transport.streams import Stream
@@ -46,7 +46,7 @@ async def _send_state(connection: Connection, store: StateStore, request: StateR
             return await _upload_state(connection, store, request, name, routes.STORE_STATE)
         if time.monotonic() >= started_at + _CONNECT_SECONDS:  # At first, the auditor may not have its task yet.
             with contextlib.suppress(OSError, *TRANSIENT_ERRORS):
-                return await _upload_state(connection, store, request, connection.leader_name, state_routes.RELAY_STATE)
+                return await _upload_state(connection, store, request, connection.leader_name, routes.RELAY_STATE)
         await asyncio.sleep(retry_seconds)
         retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
 

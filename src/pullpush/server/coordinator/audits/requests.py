@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 
 from pullpush.errors import PullPushError, RefusedError
-from pullpush.protocol import routes, state_routes
+from pullpush.protocol import routes
 from pullpush.protocol.audit import AuditorPoll, AuditReport
 from pullpush.protocol.audit_task import AuditTask
 from pullpush.server.coordinator.audits.auditors import AssignedAudit
@@ -57,6 +57,6 @@ def serve_audits(
 
     service.add_message_route(routes.POLL_AUDIT, handle_poll)
     service.add_message_route(routes.REPORT_AUDIT, handle_report)
-    service.add_route(state_routes.RELAY_STATE, handle_relay)
-    service.add_route(state_routes.FETCH_STATE, handle_fetch)
+    service.add_route(routes.RELAY_STATE, handle_relay)
+    service.add_route(routes.FETCH_STATE, handle_fetch)
     service.add_message_route(routes.PARDON, handle_pardon)

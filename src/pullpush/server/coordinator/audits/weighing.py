@@ -146,6 +146,7 @@ class SealedAudits:
             sites=self.sites,
             schedule_round=schedule_round,
             round_count=self.round_count,
+            gain_factors=np.array(self._list_gain_factors()),
             quorum=self.quorum,
         )
         is_weightless = np.isin(sealed.workers, list(self.weightless))
@@ -153,12 +154,12 @@ class SealedAudits:
         return self._create_result(weighed.state, weighed.result, weighed.correction_factor)
 
     def _create_result(self, state: AuditState, result: RuleResult | None, correction_factor: float) -> AuditedWeights:
-        gain_factors = compute_gain_factors(self.settings, np.array(self.shard_sizes)).tolist()
+        gain_factors = dict(zip(self.contributions, self._list_gain_factors(), strict=True))
         added = {
             worker: AuditedContribution(
                 header=contribution.header,
                 slice_hashes=contribution.slice_hashes,
-                gain_factor=self._select_gain_factor(get_claim(contribution).gain_factor, gain_factors[worker]),
+                gain_factor=gain_factors[worker],
             )
             for worker, contribution in self.contributions.items()
         }
@@ -169,6 +170,12 @@ class SealedAudits:
         ledger = replace(self.history.ledger, verdict_counts=dict(verdict_counts), unreset_workers=unreset_workers)
         history = AuditHistory(state, ledger).add_contributions(added)
         return AuditedWeights(result, correction_factor, history, self.events)
+
+    def _list_gain_factors(self) -> list[float]:
+        """Returns the factor of each contribution, for both its replay and its expected correction."""
+        expected = compute_gain_factors(self.settings, np.array(self.shard_sizes)).tolist()
+        claims = ((worker, get_claim(contribution)) for worker, contribution in self.contributions.items())
+        return [self._select_gain_factor(claim.gain_factor, expected[worker]) for worker, claim in claims]
 
     def _select_gain_factor(self, claimed: float, expected: float) -> float:
         """Returns the gain factor for the replay: `claimed` if valid, else `expected`, so that a false claim fails."""
