@@ -171,6 +171,16 @@ def lower_quorum_to_contributors(name):
     roster_changes.count_contributors = lower_quorum
 
 
+def keep_lowered_quorum(name):
+    """The leader counts returning workers, but never raises Q."""
+    count_contributors = roster_changes.count_contributors
+
+    def keep_quorum(membership, *arguments):
+        return msgspec.structs.replace(count_contributors(membership, *arguments), quorum=membership.quorum)
+
+    roster_changes.count_contributors = keep_quorum
+
+
 def ignore_handovers(name):
     """The servers admit the first host of each index."""
     Roster.hosts = property(lambda self: self.first_hosts)

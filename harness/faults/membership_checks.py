@@ -8,6 +8,9 @@ from dataclasses import dataclass
 from harness.faults.history import MembershipRead, Requested, Revoked, Sent
 from harness.faults.membership import Membership, list_changes, list_replicas
 
+QUORUM_RISE_ROUND_COUNT = 20
+"""The leader raises Q beside the rounds, so no record says in which round a rise was due."""
+
 
 @dataclass
 class Version:
@@ -175,6 +178,31 @@ def check_quorum_changes(evidence):
                 yield f"{newer} counts worker {index}, which has not contributed"
     for event in evidence.events[Requested]:
         yield from _check_remaining_workers(evidence, event)
+    yield from _check_quorum_rises(evidence)
+
+
+def _compute_default_quorum(evidence, membership, indices):
+    """The formula of docs/configuration.md, for the workers `indices`."""
+    site_sizes = Counter(membership.settings[f"site of worker {index}"] for index in indices).values()
+    count = len(indices)
+    byzantine_count = math.floor(evidence.config.algorithm.byzantine_fraction * count + 1e-9)
+    reachable_count = count - 2 * byzantine_count - (max(site_sizes) if len(site_sizes) > 2 else 0)
+    return max(min(math.ceil(2 * count / 3), reachable_count), math.ceil(0.4 * count))
+
+
+def _check_quorum_rises(evidence):
+    """A default Q does not stay below the default of both the contributors and the counted workers."""
+    low_counts = Counter()
+    for number, stored in sorted(evidence.stored.items()):
+        membership = stored.membership
+        counted = [i for i in range(membership.worker_count) if f"drain of worker {i}" not in membership.settings]
+        present = [index for index in counted if index in stored.contributors and membership.is_usable(index)]
+        expected = min(_compute_default_quorum(evidence, membership, indices) for indices in (counted, present))
+        is_default = membership.settings["quorum"] == "default" and not membership.pending_indices
+        if is_default and membership.quorum < expected:
+            low_counts[membership.position] += 1
+            if low_counts[membership.position] == QUORUM_RISE_ROUND_COUNT:
+                yield f"Q is still {membership.quorum} in round {number}, whose contributors allow {expected}"
 
 
 def _check_remaining_workers(evidence, event):

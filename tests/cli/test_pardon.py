@@ -46,6 +46,20 @@ def test_conviction_is_visible_and_passes_to_the_next_run_unless_it_is_pardoned(
     assert "Convicted   worker 0\n" in run_pullpush("status", directory).stdout
 
 
+def test_pardoned_worker_returns_to_the_round_that_its_conviction_paused(tmp_path):
+    """TEST-1002"""
+    with start_mock_fleet(tmp_path) as fleet:
+        fleet.run_rounds(3)
+        fleet.convict(0)
+        head = fleet.run_rounds()
+        fleet.convict(1)
+        fleet.client.pardon(1)
+        fleet.start_worker(1)
+        record = fleet.run_rounds()
+    assert record.round == head.round + 1
+    assert 1 in record.contributors and 0 not in record.contributors
+
+
 def test_convictions_that_paused_the_run_pass_to_the_templates_after_its_servers_are_lost(tmp_path):
     """SECURITY-1001. The second conviction is in no record. SECURITY-1132: the summary predates both."""
     directory = tmp_path / "night"

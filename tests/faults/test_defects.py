@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections import Counter
 
 import pytest
 
@@ -11,6 +12,7 @@ from harness.faults.checker import find_violations
 from harness.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster
 from harness.faults.cluster_files import rename_worker_hosts
 from harness.faults.history import Answered, Fault
+from harness.faults.membership_checks import QUORUM_RISE_ROUND_COUNT
 from harness.faults.submissions import change_during_pause
 
 
@@ -121,6 +123,29 @@ def test_quorum_that_follows_absences_violates_quorum_changes(tmp_path):
         cluster.kill(*cluster.get_names("worker")[8:])
         cluster.wait_for_membership(lambda membership: membership.quorum == 5)
         assert "lowers Q from 7 to 5" in collect_messages(cluster)["check_quorum_changes"]
+
+
+def test_quorum_that_stays_low_after_a_readmission_violates_quorum_changes(tmp_path):
+    """TEST-1002"""
+    with FaultCluster(tmp_path, use_etcd=False, defects=[defects.keep_lowered_quorum]) as cluster:
+        cluster.start_all()
+        indices = [1, 4, 7, 10]
+        names = [f"worker-{index}" for index in indices]
+        cluster.kill(*names)
+        cluster.confirm_request(lambda live: cluster.operator.drain_workers(indices, live))
+        cluster.confirm_request(lambda live: cluster.operator.drain_workers(indices, live, undo=True))
+        cluster.start(*names)
+        cluster.wait_for_membership(lambda membership: not membership.pending_indices)
+        first_round = cluster.head_round + 2
+
+        def count_full_rounds():
+            answers = (event for event in cluster.events if isinstance(event, Answered) and event.is_included)
+            counts = Counter(event.round for event in answers if event.round > first_round)
+            return list(counts.values()).count(cluster.config.worker_count)
+
+        while (count := count_full_rounds()) <= QUORUM_RISE_ROUND_COUNT + 2:
+            cluster.wait_until(lambda: count_full_rounds() > count, "a round has all workers")
+        assert "whose contributors allow" in collect_messages(cluster)["check_quorum_changes"]
 
 
 def test_admitted_former_host_violates_index_use(tmp_path):

@@ -5,7 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from harness.faults.history import MembershipRead, Revoked
+from harness.faults import membership_checks
+from harness.faults.history import MembershipRead, Requested, Revoked
 from harness.faults.membership import parse_membership
 from tests.faults.test_checker import CONFIG, FIVE_REPLICAS, HOSTS, MEMBERSHIP, REPLICAS, History
 
@@ -252,3 +253,18 @@ def test_parser_applies_handovers_and_hashes_unknown_fields():
     assert (membership.position, membership.hosts) == ((0, 3), ("x", "w"))
     assert [membership.is_usable(index) for index in range(2)] == [False, True]
     assert parse_membership(fields | {"added_field": 1}).digest != membership.digest
+
+
+@pytest.mark.parametrize(
+    ("settings", "is_reported"), [({}, True), ({"quorum": "1"}, False), (DRAIN | {"drain of worker 1": "True"}, False)]
+)
+def test_default_quorum_that_does_not_rise_is_reported(settings, is_reported):
+    """TEST-1002"""
+    membership = replace(MEMBERSHIP, quorum=1, settings=MEMBERSHIP.settings | settings)
+    stored = SimpleNamespace(membership=membership, contributors=(0, 1))
+    for round_count in (membership_checks.QUORUM_RISE_ROUND_COUNT - 1, membership_checks.QUORUM_RISE_ROUND_COUNT):
+        rounds = dict.fromkeys(range(1, round_count + 1), stored)
+        evidence = SimpleNamespace(config=CONFIG, stored=rounds, versions=[], events={Requested: []})
+        messages = list(membership_checks.check_quorum_changes(evidence))
+        is_due = is_reported and round_count == membership_checks.QUORUM_RISE_ROUND_COUNT
+        assert messages == ["Q is still 1 in round 20, whose contributors allow 2"] * is_due
