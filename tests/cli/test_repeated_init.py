@@ -132,3 +132,26 @@ def test_template_gives_a_revoked_host_no_key_of_a_server_or_an_auditor(tmp_path
     assert not (tmp_path / "2").exists()
     run_command(*arguments, "--servers", "a=other")
     assert not list((tmp_path / "2").glob("*bundles/both"))
+
+
+@pytest.mark.parametrize(
+    ("first", "edited", "options", "expected"),
+    [(None, 6, (), None), (None, 16, (), 16), (12, 6, (), 12), (12, 13, (), 13), (12, 6, ("--quorum", 7), 7)],
+)
+def test_template_does_not_pass_on_a_quorum_that_an_edit_lowered(tmp_path, model, first, edited, options, expected):
+    """WRONG-1302"""
+    path = tmp_path / "1/cluster.toml"
+    fleet = "--workers", "a=gpu-0", "--workers-per-host", 20, *(("--quorum", first) if first else ())
+    run_command("init", path, *HOSTS, *fleet, "--initial-model", model)
+    document = Config.load(path).document
+    replace(document, run=replace(document.run, quorum=edited)).save(path)
+    run_command("init", tmp_path / "2", "--template", path, "--initial-model", model, *options)
+    assert Config.load(tmp_path / "2/cluster.toml").run.quorum == expected
+
+
+def test_new_run_needs_an_honest_majority_in_its_quorum(tmp_path, model):
+    """WRONG-1302"""
+    arguments = "init", tmp_path / "run", *HOSTS, "--workers", "a=gpu-0", "--workers-per-host", 20, "--quorum"
+    with pytest.raises(pullpush.ConfigError, match=r"run.quorum = 4 is below 2f \+ 1 = 5"):
+        run_command(*arguments, 4, "--initial-model", model)
+    run_command(*arguments, 5, "--initial-model", model)

@@ -32,6 +32,7 @@ from pullpush.config import (
     ServerSpec,
     SpareSpec,
     WorkerGroup,
+    compute_default_quorum,
 )
 from pullpush.errors import ConfigError
 from pullpush.file_versions import read_file_versions
@@ -44,7 +45,7 @@ from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
 from pullpush.launcher.overrides import Overrides, apply_overrides, check_repeated_options
 from pullpush.launcher.topology import plan_servers
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.roster_changes import count_usable_indices
+from pullpush.protocol.roster_changes import compute_min_quorum, count_usable_indices
 from pullpush.storage.data_origin import RUN_ID_FILE_NAME
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
 from pullpush.storage.store import Store
@@ -170,6 +171,8 @@ class ClusterPlan:
                 "to change them, edit the new file and run `init`"
             )
         document = (config := Config.load(template)).document
+        if not self.quorum:
+            document = replace(document, run=replace(document.run, quorum=_select_quorum(template)))
         if self.workers:
             workers = self._plan_workers(self.workers, document.workers)
             # The template's quorum was chosen for its fleet. In a larger one, hostile workers alone could reach it.
@@ -246,13 +249,36 @@ def _keep_stored_defaults(planned: ClusterFile, stored: ClusterFile) -> ClusterF
     return replace(planned, servers=servers, algorithm=replace(stored.algorithm, rule=planned.algorithm.rule))
 
 
+def _select_quorum(template: Path) -> int | None:
+    """Returns the template's `run.quorum`, unless an edit has lowered it, as for workers that only that run lost."""
+    config = Config.load(template)
+    first = _read_first_document(template)
+    if not (first and config.run.quorum and config.run.quorum != first.run.quorum):
+        return config.run.quorum
+    first_count = sum(group.count for group in first.workers)
+    quorum = first.run.quorum and max(round(first.run.quorum * config.worker_count / first_count), 1)
+    restored_quorum = quorum or compute_default_quorum(config.worker_sites, config.algorithm)
+    if config.run.quorum >= restored_quorum:
+        return config.run.quorum
+    print(
+        f"{template}: an edit lowered run.quorum to {config.run.quorum}, so the new run starts from {restored_quorum}; "
+        "pass --quorum to lower it again",
+        file=sys.stderr,
+    )
+    return quorum
+
+
+def _read_first_document(template: Path) -> ClusterFile | None:
+    """Returns the cluster file with which the template's run began, if its credentials directory has that."""
+    versions = (version for path in _list_link_paths(template) for version in read_file_versions(Config.load(path)))
+    return next((version.document for version in versions), None)
+
+
 def _select_gate_mode(template: Path) -> GateMode:
     """Returns the template's `gate.mode`. "off" is inherited only if its run began with it, and so is no override."""
-    configs = [Config.load(path) for path in _list_link_paths(template)]
-    if (mode := configs[0].document.gate.mode) != "off":
+    if (mode := Config.load(template).document.gate.mode) != "off":
         return mode
-    first_modes = (version.document.gate.mode for config in configs for version in read_file_versions(config))
-    mode = next(first_modes, GateSettings().mode)
+    mode = (first.gate if (first := _read_first_document(template)) else GateSettings()).mode
     advice = "; pass --set gate.mode=off to turn it off again" if mode != "off" else ""
     print(f'{template} has the promotion gate off; the new run has gate.mode = "{mode}"{advice}', file=sys.stderr)
     return mode
@@ -283,6 +309,11 @@ def _check_new_run(config: Config) -> None:
     _check_admitted_workers(config)
     _check_trusted_hosts(config)
     _check_defense(config)
+    if config.run.quorum and config.run.quorum < (minimum := compute_min_quorum(config.worker_count, config.algorithm)):
+        raise ConfigError(
+            f"{config.path}: run.quorum = {config.run.quorum} is below 2f + 1 = {minimum}, so hostile workers could be "
+            "a round's majority; raise it, or lower algorithm.byzantine_fraction"
+        )
 
 
 def _check_trusted_hosts(config: Config) -> None:
