@@ -30,10 +30,23 @@ The bounds are a part of the carried state, so a replay repeats them, and of the
 
 Each torch call between the first step and the end of its batch passes through Python, once a round. A compiled function that the loop calls there is compiled once more. Other steps test two flags.
 
-## What stays open
+## The commit itself
 
-- The commit itself can still lie outside the range, and so can an export or an evaluator's model. Clamping it needs the bounds in the stored record, since replicas and workers replay the outer step, and so a new format.
-- A worker on a new host, or an audited one after a reset, learns the bounds only from its first step.
-- Other projections, such as a normalization or the clamp of a slice, are not repeated.
+That left the commit outside the range, and with it an export, an evaluator's model and the first step on a new host.
 
-Tests: tests/pytorch/test_parameter_bounds.py, with the expected failure `test_committed_parameter_is_within_the_range_of_the_loops_clamp`.
+| Option | Verdict |
+|---|---|
+| Clamp a model when a client reads it | An export would no longer have its round's model hash. |
+| Make the last outer step convex | The rounding still crosses a bound, and evaluators read every round. |
+| **Clamp the result of the outer step** | Chosen. It is a projected step, and every replay repeats it from the commit. |
+
+Each upload reports its bounds, and a commit stores those that most sealed workers, and more than f, have reported. So attackers cannot set a bound, and a bound ends in the round in which the loop drops it.
+The clamp assigns the bound where a comparison holds, because `np.clip` leaves the sign of a zero to the processor.
+
+A run without clamps pays one empty field per header and commit. Otherwise each clamped tensor costs about 25 bytes there, and two passes in each outer step. Earlier releases could not replay a round with bounds, so the format is now 7, and a resumed run of an earlier format gets none.
+
+## Limits
+
+A bound that differs between workers, or lies beyond the 512th clamped tensor, applies only to each worker's module. Other projections, such as a normalization or the clamp of a slice, are not repeated.
+
+Tests: tests/pytorch/test_parameter_bounds.py and tests/server/test_parameter_bounds.py.

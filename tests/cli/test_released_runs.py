@@ -45,7 +45,7 @@ def commit_round(config):
 
 @pytest.mark.parametrize(
     ("revision", "last_round"),
-    [("0028d99", 2), ("f832a16", 2), ("744cd1b", 3), ("1dbcb5c", 2), ("881f67f", 2), ("9d8ada15", 2)],
+    [("0028d99", 2), ("f832a16", 2), ("744cd1b", 3), ("1dbcb5c", 2), ("881f67f", 2), ("9d8ada15", 2), ("e61b7881", 2)],
 )
 def test_stored_run_resumes_and_takes_a_change(tmp_path, revision, last_round):
     config = extract_run(revision, tmp_path)

@@ -1,6 +1,7 @@
 """WRONG-1104: the module stays within the bounds to which the loop clamps it after each step."""
 
 import math
+import shutil
 
 import pytest
 import torch
@@ -8,8 +9,10 @@ from torch import nn
 
 from harness.audited_runs import create_config
 from harness.torch_training import read_state_dict, start_cluster
-from pullpush import Worker
+from pullpush import Client, Worker
 from pullpush.auditor.self_test import check_replay
+from pullpush.worker.environment import select_worker_state_directory
+from pullpush.worker.torch import parameter_bounds
 from pullpush.worker.torch.parameter_bounds import ParameterBounds
 
 MIN_SCALE = 0.001
@@ -43,7 +46,17 @@ def cluster(tmp_path):
         yield cluster
 
 
-def test_parameter_that_the_loop_clamps_after_each_step_stays_in_its_range(cluster):
+def test_commits_and_a_new_host_are_within_the_range_of_the_loops_clamp(cluster):
+    train_until(cluster, 1)
+    shutil.rmtree(select_worker_state_directory(cluster.config) / "loops")
+    train_until(cluster, None)
+    assert all(read_state_dict(cluster, number)["0"].min() == MIN_SCALE for number in (1, 2, 3))
+    with Client(cluster.config.path) as client:
+        assert len(list(client.verify())) == 4
+
+
+def test_module_stays_in_a_range_that_the_commits_lack(cluster, monkeypatch):
+    monkeypatch.setattr(parameter_bounds, "MAX_BOUND_COUNT", 0)
     train_until(cluster, 1)
     assert read_state_dict(cluster)["0"].min() < 0
     train_until(cluster, None)
@@ -90,12 +103,6 @@ def train_with_clamp(_):
 
 def test_replay_repeats_the_clamp(tmp_path):
     assert check_replay(create_config(tmp_path, rounds=4), train_with_clamp)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1104: the commits do not know the loop's clamp")
-def test_committed_parameter_is_within_the_range_of_the_loops_clamp(cluster):
-    train_until(cluster, None)
-    assert read_state_dict(cluster)["0"].min() >= MIN_SCALE
 
 
 @pytest.mark.parametrize(

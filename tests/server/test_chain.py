@@ -93,15 +93,18 @@ def test_hash_in_batches_is_that_of_the_applied_aggregate(monkeypatch, bits):
     generator = np.random.default_rng(0)
     state.load_tensors({spec.name: generator.standard_normal(spec.shape) for spec in specs})
     model = next_model.NextModel(state)
-    for _ in range(2):
+    for bounds in (), (), ((0, -0.5, 0.25), (2, 0.0, 1.0), (3, 7.0, 8.0)):
+        coefficients = OuterCoefficients(0.7, 0.9, bounds=bounds)
         updates = (generator.standard_normal(slicing.get_value_count(i), np.float32) for i in slicing.parameter_indices)
         payloads = [encode(update, bits) for update in updates]
         payloads.append(generator.integers(64, size=slicing.layout.buffer_size, dtype=np.uint8))
         previous_hash = state.compute_hash()
-        next_hash = model.compute_hash(payloads, OuterCoefficients(0.7, 0.9), is_committed=False)
+        next_hash = model.compute_hash(payloads, coefficients, is_committed=False)
         assert state.compute_hash() == previous_hash
-        state.apply_aggregate(payloads, OuterCoefficients(0.7, 0.9))
+        state.apply_aggregate(payloads, coefficients)
         assert state.compute_hash() == next_hash
+    tensors = state.get_tensors()
+    assert (tensors["a"].min(), tensors["a"].max(), tensors["d"]) == (-0.5, 0.25, 7) and tensors["b"].min() < -1
 
 
 def test_replica_holds_one_copy_of_the_state(tmp_path):

@@ -13,6 +13,7 @@ from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
 from pullpush.protocol.name_claims import NameClaim
+from pullpush.protocol.parameter_bounds import ReportedBounds
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
 from pullpush.protocol.retention import NO_RETENTION, Retention
 from pullpush.protocol.roster import Revocation
@@ -133,6 +134,8 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     """The values from `log_metrics`. A replay does not compare them."""
     average_keys: Keys = ()
     """The keys of the script's undeclared moving averages. A replay does not compare them."""
+    parameter_bounds: ReportedBounds = ()
+    """The ranges to which the loop has clamped parameters in this round. A replay does not compare them."""
 
     @property
     def loop_seconds(self) -> float:

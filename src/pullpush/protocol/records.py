@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from pullpush.algorithm.defaults import resolve_settings
-from pullpush.algorithm.outer.interface import OuterCoefficients, RebasedLayers
+from pullpush.algorithm.outer.interface import OuterCoefficients, RebasedLayers, TensorBounds
 from pullpush.algorithm.settings import AUTO, AlgorithmSettings, ResolvedSettings
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError
@@ -21,10 +21,12 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.training_metrics import MetricSummary
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 """Version 2 has calibration rounds, which a reader of version 1 would take for outer steps. Version 3 has codes of
 3 bits, another quantizer and audits. Version 4 has deleted rounds, and deltas of the rule's state. Version 5
-has `Evidence.aggregate_estimate` in the audited rule's state, and version 6 `Evidence.aggregate_error`."""
+has `Evidence.aggregate_estimate` in the audited rule's state, and version 6 `Evidence.aggregate_error`.
+Version 7 has `Commit.parameter_bounds`."""
+FIRST_VERSION_WITH_BOUNDS = 7
 
 
 class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -137,6 +139,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     """The factor by which each sealed worker scales its drift correction before it absorbs this round's aggregate."""
     average_keys: AverageKeys | None = None
     """None unless a worker has found an undeclared moving average."""
+    parameter_bounds: TensorBounds = ()
+    """See `OuterCoefficients.bounds`. Releases up to 0.8.0 stored none."""
 
     @property
     def id(self) -> AttemptId:
@@ -151,7 +155,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def outer_coefficients(self) -> OuterCoefficients:
         """The coefficients of the round's outer step."""
-        return OuterCoefficients(self.outer_rate, self.outer_momentum, self.rebased_layers)
+        return OuterCoefficients(self.outer_rate, self.outer_momentum, self.rebased_layers, self.parameter_bounds)
 
 
 class SealedContribution(Struct, frozen=True, array_like=True):

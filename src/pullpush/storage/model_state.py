@@ -19,6 +19,7 @@ from pullpush.protocol.batch_norm import list_layers
 from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.layout import DTYPES, MAX_TENSOR_COUNT, Array, Layout, resolve_name
+from pullpush.protocol.parameter_bounds import clamp_parameters
 from pullpush.protocol.records import Commit, Manifest
 
 
@@ -224,6 +225,8 @@ class ModelState:
             if observe:
                 observe(update, model, blocks)
             self.slicing.outer_optimizer.apply_step(update, coefficients, model, state, model, state)
+        values = get_value_range(self.slicing.block_ranges[index])
+        clamp_parameters(self.slicing.layout, coefficients.bounds, self.parameters[values], values.start)
 
     def apply_aggregate(self, payloads: Sequence[Bytes], coefficients: OuterCoefficients) -> None:
         """Applies every slice of a round's aggregate in place."""

@@ -289,6 +289,7 @@ class ArrayWorker:
             header = self._create_header(current, step_count, train_seconds, extra_seconds, schedule_digest)
             header = replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count, replay=replay)
             header = replace(header, metrics=metrics or {}, average_keys=self.arrays.average_keys)
+            header = replace(header, parameter_bounds=self.arrays.parameter_bounds)
             sample = self._upload_until_commit(header, stopped_at, on_encoded)
             refusal = self._uploader.refusal
         if refusal == "non-finite":

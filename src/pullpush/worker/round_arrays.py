@@ -7,6 +7,7 @@ import numpy as np
 
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Bytes, Floats
+from pullpush.algorithm.outer.interface import TensorBounds
 from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.protocol.batch_norm import NO_BATCH_NORM_STATE, BatchNormState
 from pullpush.protocol.records import Commit
@@ -66,6 +67,8 @@ class RoundArrays:
         """This worker's keys in the commit at which it joined: see `AverageKeys`."""
         self.average_keys: tuple[int, ...] = ()
         """The keys that the next upload reports."""
+        self.parameter_bounds: TensorBounds = ()
+        """The bounds that the next upload reports."""
         sizes = [slicing.get_payload_size(index, algorithm.upload_bits) for index in slicing.parameter_indices]
         self._payloads = [np.empty(size, np.uint8) for size in sizes]
 

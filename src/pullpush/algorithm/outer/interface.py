@@ -9,6 +9,8 @@ from pullpush.algorithm.settings import ResolvedSettings
 
 RebasedLayers = tuple[tuple[int, float], ...]
 """The index and the `eps` of each BatchNorm layer that a calibration round rebases."""
+TensorBounds = tuple[tuple[int, float, float], ...]
+"""For each clamped tensor: its index among the untied parameters, its lower bound and its upper bound."""
 
 
 class OuterCoefficients(NamedTuple):
@@ -18,6 +20,8 @@ class OuterCoefficients(NamedTuple):
     momentum: float
     rebased_layers: RebasedLayers | None = None
     """If not None, the round rebases these layers instead of making an outer step."""
+    bounds: TensorBounds = ()
+    """The ranges to which the result of the outer step is clamped."""
 
     def damp_step(
         self, factor: float, *, step_factor: float = 1.0, momentum_factor: float = 1.0, clears_velocity: bool = False

@@ -19,7 +19,9 @@ from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 from pullpush.config import Config
 from pullpush.protocol.average_keys import add_reports
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan, StateDelta
+from pullpush.protocol.parameter_bounds import select_bounds
 from pullpush.protocol.records import (
+    FIRST_VERSION_WITH_BOUNDS,
     AttemptId,
     Commit,
     Record,
@@ -122,6 +124,10 @@ class Attempt:
             self._coefficients = slicing.outer_optimizer.compute_coefficients(
                 slicing.manifest.get_algorithm(config), schedule_round, config.run.rounds
             ).damp_step(result.rate_factor, step_factor=result.step_factor, momentum_factor=result.momentum_factor)
+        if result is not None and slicing.manifest.format_version >= FIRST_VERSION_WITH_BOUNDS:
+            reported_bounds = [self.sealed[worker].header.parameter_bounds for worker in reports]
+            bounds = select_bounds(reported_bounds, config.byzantine_count, slicing.layout)
+            self._coefficients = self._coefficients._replace(bounds=bounds)
         has_weight = self.rule_result.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.rule_result.weights[has_weight]
@@ -208,6 +214,7 @@ class Attempt:
             next_local_steps=next_steps if next_steps < run.local_steps else None,
             is_final=self._pace.schedule_round >= run.rounds,
             rebased_layers=self._coefficients.rebased_layers,
+            parameter_bounds=self._coefficients.bounds,
             batch_norm=self._votes.create_next_state(self.contributors),
             correction_factor=self.audited.correction_factor if self.audited else 1.0,
             average_keys=add_reports(parent.average_keys, average_keys, self._config.byzantine_count),

@@ -14,6 +14,7 @@ from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.errors import RefusedError
 from pullpush.protocol.layout import DTYPES, Array, Layout, TensorSpec
+from pullpush.protocol.parameter_bounds import clamp_parameters
 from pullpush.storage.model_state import ModelState, format_tensor_line
 
 DIVERGED_RMS = 1e4
@@ -132,6 +133,7 @@ class NextModel:
         values, position = np.empty(position, np.float32), 0
         update, *scratch = np.empty((1 + len(state.optimizer_state), SEGMENT_BLOCKS * BLOCK_SIZE), np.float32)
         for start, stop in runs:
+            length = stop - start
             while start < stop:
                 index = bisect.bisect(slicing.block_ranges, start // BLOCK_SIZE, key=lambda blocks: blocks.stop)
                 blocks = slicing.block_ranges[index]
@@ -147,6 +149,7 @@ class NextModel:
                     {name: array[:count] for name, array in zip(state.optimizer_state, scratch, strict=True)},
                 )
                 start, position = start + count, position + count
+            clamp_parameters(slicing.layout, coefficients.bounds, values[position - length : position], stop - length)
         return values, positions
 
 

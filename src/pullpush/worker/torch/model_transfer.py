@@ -100,6 +100,7 @@ class ModelTransfer:
         """Copies the module of rank 0 into the flat arrays."""
         self.averages.finish_round()
         self.arrays.average_keys = self.averages.list_keys()
+        self.arrays.parameter_bounds = self.bounds.create_report(self.arrays.layout)
         check_equal_weights(self.model, self.ranks)
         if self.ranks.is_first:
             store_local_model(self.model, self.arrays)

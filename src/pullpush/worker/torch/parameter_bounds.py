@@ -9,7 +9,9 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from pullpush.protocol.layout import Array
+from pullpush.algorithm.outer.interface import TensorBounds
+from pullpush.protocol.layout import Array, Layout
+from pullpush.protocol.parameter_bounds import MAX_BOUND, MAX_BOUND_COUNT
 from pullpush.worker.torch.call_observer import CallObserver
 from pullpush.worker.torch.tensors import get_tensors
 
@@ -74,6 +76,13 @@ class ParameterBounds:
         return {
             name: value.clamp(*self.by_name[name]) if name in self.by_name else value for name, value in values.items()
         }
+
+    def create_report(self, layout: Layout) -> TensorBounds:
+        """Returns `by_name` for the upload's header."""
+        specs = layout.get_specs("parameter") if self.by_name else []
+        entries = [(index, *self.by_name[spec.name]) for index, spec in enumerate(specs) if spec.name in self.by_name]
+        entries = entries[:MAX_BOUND_COUNT]
+        return tuple((index, max(lower, -MAX_BOUND), min(upper, MAX_BOUND)) for index, lower, upper in entries)
 
     def export_state(self) -> dict[str, Array]:
         """See `StateHolder`."""
