@@ -6,6 +6,7 @@ import os
 import tempfile
 import threading
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -49,10 +50,8 @@ class StubTransport:
         self.requests.append(name)
         if path == "/missing" or (path, name) == ("/orphaned", "replica-0"):
             raise RefusedError("not-found", "the round was committed by another attempt")
-        yield SimpleNamespace(content_length=len(content), content=SimpleNamespace(iter_any=iterate_body))
-
-    async def fetch(self, name, path, body, idle_seconds):
-        return np.frombuffer(CONTENT + path.encode(), np.uint8)
+        body = SimpleNamespace(iter_any=iterate_body, readchunk=AsyncMock(return_value=(content, False)), total_bytes=0)
+        yield SimpleNamespace(content_length=len(content), content=body)
 
 
 async def read_all(blob):

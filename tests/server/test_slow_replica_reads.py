@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 from collections import Counter
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 
 from pullpush.errors import UnavailableError
@@ -44,7 +44,7 @@ class StubTransport:
 
     def __init__(self, **rates):
         self.rates = rates
-        self.byte_counts = Counter()
+        self.byte_counts, self.request_counts, self.max_request_counts = Counter(), Counter(), {}
 
     def get_replicas(self):
         return {name: SimpleNamespace(name=name, site=name) for name in self.rates}
@@ -55,15 +55,17 @@ class StubTransport:
             for _ in range(BLOB_BYTES // len(CHUNK)):
                 await asyncio.sleep(len(CHUNK) / self.rates[name])
                 self.byte_counts[name] += len(CHUNK)
+                content.total_bytes += len(CHUNK)
                 yield CHUNK
 
-        if not self.rates[name]:
-            raise UnavailableError(f"{name} is unreachable")
-        yield SimpleNamespace(content_length=BLOB_BYTES, content=SimpleNamespace(iter_any=iterate_body))
+        async def read_chunk():
+            return await anext(chunks), False
 
-    async def fetch(self, name, path, body, idle_seconds):
-        async with self.request(name, path, idle_seconds) as response:
-            return np.frombuffer(b"".join([chunk async for chunk in response.content.iter_any()]), np.uint8)
+        self.request_counts[name] += 1
+        if not self.rates[name] or self.request_counts[name] > self.max_request_counts.get(name, math.inf):
+            raise UnavailableError(f"{name} is unreachable")
+        chunks, content = iterate_body(), SimpleNamespace(iter_any=iterate_body, readchunk=read_chunk, total_bytes=0)
+        yield SimpleNamespace(content_length=BLOB_BYTES, content=content)
 
 
 @pytest.fixture(params=["aggregator", "replica"])
@@ -82,6 +84,7 @@ def reader(request, monkeypatch):
         monkeypatch.setattr(transfer_monitor, "time", SimpleNamespace(monotonic=runner.get_loop().time))
         yield SimpleNamespace(
             rates=transport.rates,
+            max_request_counts=transport.max_request_counts,
             read_blobs=lambda count: runner.run(read_blobs(count)),
             advance_clock=lambda seconds: runner.run(asyncio.sleep(seconds)),
         )
@@ -103,10 +106,23 @@ def test_demotion_outlasts_a_running_transfer(reader):
     assert reader.read_blobs(5)["b"] >= 5 * BLOB_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-1232: a running transfer is not interrupted")
 def test_running_transfer_moves_to_a_faster_replica(reader):
     reader.rates.update(a=BLOB_BYTES / 60)
-    assert reader.read_blobs(1)["a"] < BLOB_BYTES
+    assert reader.read_blobs(1)["a"] < BLOB_BYTES / 2
+
+
+def test_interrupted_transfer_returns_to_the_slow_replica_if_no_other_serves_it(reader):
+    reader.rates.update(a=BLOB_BYTES / 60, c=0)
+    reader.max_request_counts.update(b=1)  # It answers only the probe.
+    assert BLOB_BYTES < reader.read_blobs(1)["a"] < 2 * BLOB_BYTES
+
+
+@pytest.mark.parametrize("blob_seconds", [2, 60])
+def test_probes_take_little_of_a_link_that_is_slow_for_all_replicas(reader, blob_seconds):
+    """HANG-1231"""
+    reader.rates.update(dict.fromkeys("abc", BLOB_BYTES / blob_seconds))
+    blob_count = 300 // blob_seconds
+    assert reader.read_blobs(blob_count).total() < 1.15 * blob_count * BLOB_BYTES
 
 
 def test_healthy_site_reads_nothing_from_other_sites(reader):

@@ -10,6 +10,7 @@ from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
+import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task, try_each
@@ -22,8 +23,9 @@ from pullpush.protocol.records import NO_RESUMPTION, Commit, Record, Resumption,
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.storage.sources import RECORD_BATCH_SIZE, NoIntactCopyError, Source, check_parent
-from pullpush.storage.transfer_monitor import TransferMonitor
+from pullpush.storage.transfer_monitor import InterruptedTransferError, TransferMonitor
 from pullpush.transport.client import Transport
+from pullpush.transport.streams import read_into
 
 if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
@@ -69,7 +71,10 @@ class ReplicaSource(Source):
         self._failed_at[name] = asyncio.get_running_loop().time()
 
     async def read_from_any(self, read: Callable[[str], Awaitable[_Result]]) -> _Result:
-        """Returns `read(name)` for the first replica for which it raises no transient error."""
+        """Returns `read(name)` for the first replica for which it raises no transient error.
+
+        A replica whose transfer was interrupted is tried again after the others.
+        """
         names = self.list_replicas()
         damaged_names = []
 
@@ -84,6 +89,7 @@ class ReplicaSource(Source):
                 if isinstance(error, RefusedError) and error.reason == "damaged":
                     damaged_names.append(name)
                 else:
+                    names.extend([name] if isinstance(error, InterruptedTransferError) else [])
                     self.record_failure(name)
                 raise
 
@@ -98,9 +104,11 @@ class ReplicaSource(Source):
         """Returns the first valid reply to a request."""
 
         async def fetch_from(name: str) -> Bytes:
-            with self.monitor.measure_transfer(name, path) as transfer:
+            if body:  # A probe sends no body, so it could not repeat this request.
                 payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
-                transfer.byte_count = 0 if body else len(payload)  # A probe sends no body.
+            else:
+                async with self.monitor.open_blob(name, path, READ_IDLE_SECONDS) as response:
+                    payload = await read_into(response.content, np.empty(response.content_length or 0, np.uint8))
             if is_valid and not is_valid(payload):
                 raise IntegrityError(f"{path} from {name} does not match the committed record")
             return payload

@@ -3,16 +3,22 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, field
+
+from aiohttp import ClientResponse
 
 from pullpush.concurrency import TRANSIENT_ERRORS, start_task
+from pullpush.errors import UnavailableError
 from pullpush.transport.client import Transport
 
 SAMPLE_SECONDS = 6.0
 """The transfer time over which a replica's rate is measured."""
+ACCEPTED_SECONDS = 60.0
+"""If no replica was faster, the next comparison waits this long unless the rate halves. Probes share the slow link."""
 MIN_SPEEDUP = 3
 MIN_BLOB_BYTES = 32 * 1024  # The time of a smaller transfer measures latency.
 MAX_PROBED_RATE = 12.5e6
@@ -22,20 +28,41 @@ MAX_PROBE_BYTES = 8 * 2**20
 _logger = logging.getLogger(__name__)
 
 
-@dataclass
-class Transfer:
-    """One read of a blob. The reader sets `byte_count` when the read is complete."""
+class InterruptedTransferError(UnavailableError):
+    """A transfer was ended because another replica is faster. The next read of that blob is not interrupted."""
 
-    byte_count: int = 0
+
+@dataclass(eq=False)
+class _Transfer:
+    """One read of a blob."""
+
+    path: str
+    timeout: asyncio.Timeout
+    is_interruptible: bool
+    response: ClientResponse | None = None
+
+    @property
+    def size(self) -> int:
+        """The blob's bytes, or 0 before the response."""
+        return (self.response and self.response.content_length) or 0
+
+    @property
+    def byte_count(self) -> int:
+        """The bytes that have arrived so far."""
+        return self.response.content.total_bytes if self.size and self.response else 0
 
 
 @dataclass
 class _Sample:
-    active_count: int = 0
+    transfers: set[_Transfer] = field(default_factory=set)
+    interrupted_paths: set[str] = field(default_factory=set)
     completed_at: float = 0.0
     demoted_at: float = 0.0
     byte_count: int = 0
     busy_seconds: float = 0.0
+    accepted_at: float = -math.inf
+    accepted_rate: float = 0.0
+    """The rate at `accepted_at`, when no other replica was faster."""
 
 
 class TransferMonitor:
@@ -50,15 +77,29 @@ class TransferMonitor:
         self._samples = defaultdict[str, _Sample](_Sample)
         self._comparison: asyncio.Task[None] | None = None
 
-    @contextlib.contextmanager
-    def measure_transfer(self, name: str, path: str) -> Iterator[Transfer]:
-        """Times a read of the blob `path` from the replica `name`, and may start a comparison in the background."""
-        sample, transfer, started_at = self._samples[name], Transfer(), time.monotonic()
-        sample.active_count += 1
+    @contextlib.asynccontextmanager
+    async def open_blob(self, name: str, path: str, idle_seconds: float) -> AsyncIterator[ClientResponse]:
+        """Yields the response of the replica `name`, times its read, and may start a comparison in the background.
+
+        Raises InterruptedTransferError if a faster replica would deliver the whole blob before this one ends.
+        """
+        sample, started_at = self._samples[name], time.monotonic()
+        transfer = _Transfer(path, asyncio.timeout(None), is_interruptible=path not in sample.interrupted_paths)
+        sample.interrupted_paths.discard(path)
+        sample.transfers.add(transfer)
+        watch = start_task(self._watch_transfer(name, transfer))
         try:
-            yield transfer
+            async with transfer.timeout, self._transport.request(name, path, idle_seconds=idle_seconds) as response:
+                transfer.response = response
+                yield response
+        except TimeoutError:
+            if not transfer.timeout.expired():
+                raise
+            sample.interrupted_paths.add(path)
+            raise InterruptedTransferError(f"{name} sends {path} much more slowly than another replica") from None
         finally:
-            sample.active_count -= 1
+            sample.transfers.remove(transfer)
+            watch.cancel()
         if started_at < sample.demoted_at:  # The demotion may have expired during this transfer.
             self._demote_replica(name)
         if transfer.byte_count < MIN_BLOB_BYTES:
@@ -69,23 +110,44 @@ class TransferMonitor:
         sample.completed_at = now
         if sample.busy_seconds < SAMPLE_SECONDS:
             return
-        # Each unfinished transfer may have received up to as many bytes as this one.
-        rate = (sample.byte_count + sample.active_count * transfer.byte_count) / sample.busy_seconds
+        rate = (sample.byte_count + sum(other.byte_count for other in sample.transfers)) / sample.busy_seconds
         sample.byte_count, sample.busy_seconds = 0, 0.0
-        if rate < MAX_PROBED_RATE and (self._comparison is None or self._comparison.done()):
+        self._start_comparison(name, path, rate)
+
+    async def _watch_transfer(self, name: str, transfer: _Transfer) -> None:
+        """Measures a transfer that outlasts a sample. The replica's concurrent transfers share its link equally."""
+        while True:
+            first_count = transfer.byte_count
+            await asyncio.sleep(SAMPLE_SECONDS)
+            if first_count or transfer.byte_count >= MIN_BLOB_BYTES:
+                byte_count = max(transfer.byte_count - first_count, MIN_BLOB_BYTES) * len(self._samples[name].transfers)
+                self._start_comparison(name, transfer.path, byte_count / SAMPLE_SECONDS)
+
+    def _start_comparison(self, name: str, path: str, rate: float) -> None:
+        sample = self._samples[name]
+        is_accepted = time.monotonic() < sample.accepted_at + ACCEPTED_SECONDS and 2 * rate > sample.accepted_rate
+        if rate < MAX_PROBED_RATE and not is_accepted and (self._comparison is None or self._comparison.done()):
             self._comparison = start_task(self._compare_replicas(name, path, rate))
 
     async def _compare_replicas(self, name: str, path: str, rate: float) -> None:
-        others = [other for other in self._list_replicas() if other != name]
+        sample, others = self._samples[name], [other for other in self._list_replicas() if other != name]
         # If `name` itself passes the probe, the cause of the low `rate` has ended.
         if not others or await self._probe_replica(name, path, rate):
             return
         for other in others:
             if await self._probe_replica(other, path, rate):
                 _logger.info("reading last from %s: it sends %.1f Mbit/s, and %s is faster", name, rate * 8e-6, other)
-                self._samples[name].demoted_at = time.monotonic()
+                sample.demoted_at = time.monotonic()
                 self._demote_replica(name)
+                for transfer in sample.transfers:
+                    if (
+                        transfer.is_interruptible
+                        and MIN_SPEEDUP * (transfer.size - transfer.byte_count) > transfer.size
+                    ):
+                        transfer.is_interruptible = False
+                        transfer.timeout.reschedule(0)
                 return
+        sample.accepted_at, sample.accepted_rate = time.monotonic(), rate
 
     async def _probe_replica(self, name: str, path: str, rate: float) -> bool:
         """Returns whether `name` sends `path` at MIN_SPEEDUP times `rate`. A small blob is read repeatedly."""

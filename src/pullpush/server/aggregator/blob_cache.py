@@ -78,7 +78,6 @@ class BlobCache:
     """
 
     def __init__(self, transport: Transport, site: str) -> None:
-        self._transport = transport
         self._replicas = ReplicaSource(transport, site)
         self._downloads: dict[str, asyncio.Task[_Blob]] = {}
         self._file = _CacheFile()
@@ -121,21 +120,17 @@ class BlobCache:
             yield
 
     async def _download_blob(self, path: str) -> _Blob:
-        async def write_blob(replica: str) -> _Blob:
-            async with self._transport.request(replica, path, idle_seconds=READ_IDLE_SECONDS) as response:
+        async def download_from(replica: str) -> _Blob:
+            async with (
+                self._hold_link(replica),
+                self._replicas.monitor.open_blob(replica, path, READ_IDLE_SECONDS) as response,
+            ):
                 blob = _Blob(self._file, self._file.reserved_bytes, response.content_length or 0)
                 blob.file.reserved_bytes += blob.size
                 offset = blob.offset
                 async for chunk in response.content.iter_any():
                     await asyncio.get_running_loop().run_in_executor(_write_executor, blob.file.write, chunk, offset)
                     offset += len(chunk)
-            return blob
-
-        async def download_from(replica: str) -> _Blob:
-            async with self._hold_link(replica):
-                with self._replicas.monitor.measure_transfer(replica, path) as transfer:
-                    blob = await write_blob(replica)
-                    transfer.byte_count = blob.size
             return blob
 
         async def download_unless_refused(replica: str) -> _Blob | None:
