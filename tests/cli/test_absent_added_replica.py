@@ -109,18 +109,30 @@ def restart_replicas(cluster):
         return wait_until(read_problem)
 
 
-def test_status_names_the_second_host_and_recommends_no_resume_without_it(cluster):
+def test_status_names_the_second_host_and_resume_needs_its_removal(cluster):
     add_absent_replica(cluster, "replica-9", SPARE_HOST)
     wait_until(lambda: "1; no second replica host answers" in run_pullpush("status", cluster.config.path).stdout)
     problem = restart_replicas(cluster)
-    assert "start an empty replacement" in problem and "pullpush resume" not in problem
+    assert "start an empty replacement" in problem and "removed its host's entries, `pullpush resume" in problem
+    with Client(cluster.config.path, timeout_seconds=0) as client, pytest.raises(UnavailableError, match="hosts alone"):
+        client.resume(1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-1251: the added replica may hold later rounds")
-def test_added_replica_is_removed_after_a_restart_of_the_other_replicas(cluster):
+def test_added_replica_is_removed_after_a_restart_of_the_first_host(cluster):
+    """HANG-1251. The added replica may hold later rounds, so the operator must give them up."""
     add_absent_replica(cluster, "replica-9", SPARE_HOST)
+    others = [process for name, process in cluster.processes.items() if "replica" not in name]
+    for process in others:
+        process.kill()
     restart_replicas(cluster)
-    remove_added_replica(cluster)
+    for process in others:
+        process.start()
+    config = save_variant(cluster, "cluster.toml", servers=cluster.config.document.servers)
+    assert submit_cluster_file(config).membership is None
+    run_pullpush("resume", config.path, "--round", 1)
+    assert commit_round(cluster) == 2
+    with Client(config.path) as client:
+        assert "replica-9" not in client.get_head().membership.list_replica_servers()
 
 
 def test_added_replica_is_removed_while_a_change_by_the_leader_waits_for_it(cluster):

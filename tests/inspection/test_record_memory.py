@@ -1,4 +1,4 @@
-"""OTHER-1230: a replica's catch-up, `log` and `verify` hold a batch of records at a time, and not the whole history."""
+"""OTHER-1230: a replica's catch-up and the commands hold a batch of records at a time, and not the whole history."""
 
 import asyncio
 import tracemalloc
@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from pullpush.storage import sources
+from pullpush import Client
+from pullpush.inspection.summary import write_run_outputs
+from pullpush.storage import archive_writer, record_spool, sources
 from pullpush.storage.model_state import ModelState, Slicing
 from pullpush.storage.store import Store
 from tests.inspection.commands import run_command
@@ -22,6 +24,8 @@ RECORD_BYTES = 2**18
 def long_run(tmp_path, monkeypatch):
     """A store that repeats the aggregate of round 1, with a padding of RECORD_BYTES in each record."""
     monkeypatch.setattr(sources, "RECORD_BATCH_SIZE", 2)
+    monkeypatch.setattr(record_spool, "MAX_MEMORY_BYTES", RECORD_BYTES)
+    monkeypatch.setattr(archive_writer, "THREAD_COUNT", 2)
     store, slicing = copy_run(tmp_path / "run", 0), Slicing(RECORDS[0].manifest)
     payloads = copy_run(tmp_path / "template").read_whole_aggregate(slicing, RECORDS[1].commit)
     state, commit = ModelState(slicing), RECORDS[0].commit
@@ -62,3 +66,18 @@ def test_empty_replica_skips_to_a_snapshot_in_bounded_memory(long_run, tmp_path)
 @pytest.mark.parametrize("command", ["log", "verify"])
 def test_command_reads_the_history_in_bounded_memory(long_run, command):
     assert measure_peak_bytes(lambda _: run_command(command, long_run.directory)) < ROUND_COUNT * RECORD_BYTES / 2
+
+
+def test_archive_copies_the_history_in_bounded_memory(long_run, tmp_path):
+    peak_bytes = measure_peak_bytes(lambda name: run_command("archive", long_run.directory, tmp_path / name))
+    assert peak_bytes < ROUND_COUNT * RECORD_BYTES / 2
+    rounds = range(ROUND_COUNT + 1)
+    assert Store(tmp_path / "measured").read_records(rounds) == long_run.read_records(rounds)
+
+
+def test_outputs_of_wait_are_written_in_bounded_memory(long_run):
+    def write_outputs(_):
+        with Client(long_run.directory) as client:
+            assert write_run_outputs(client, long_run.directory, {})["rounds"] == ROUND_COUNT
+
+    assert measure_peak_bytes(write_outputs) < ROUND_COUNT * RECORD_BYTES / 2

@@ -44,6 +44,7 @@ from pullpush.storage.export import check_export_path, write_export
 from pullpush.storage.failure_file import read_failure_file, remove_failure_file
 from pullpush.storage.head import UnknownHeadError
 from pullpush.storage.model_average import write_average
+from pullpush.storage.record_spool import RecordSpool
 from pullpush.storage.remote_files import RemoteLocation, parse_location, stage_file
 from pullpush.storage.sources import RECORD_BATCH_SIZE
 
@@ -116,6 +117,10 @@ class Client:
     def iterate_committed_records(self, first: int = 0) -> Iterator[Record]:
         """Like `get_committed_records`, with memory that does not grow with the records."""
         return self._reader.iterate_records(first, self._reader.find_last_committed_round())
+
+    def spool_records(self, last: int | None = None) -> RecordSpool:
+        """Returns the records from round 0 to `last`, by default `find_last_committed`, in a temporary file."""
+        return self._reader.spool_records(self._reader.find_last_committed_round() if last is None else last)
 
     def get_manifest(self) -> Manifest:
         """Returns the manifest of round 0, which fixes the run's tensors and settings."""

@@ -25,6 +25,7 @@ from pullpush.protocol.records import Record
 from pullpush.storage.archive import check_archive_end, check_archived_cluster_file, lock_archive
 from pullpush.storage.archive_writer import ArchiveContent, ArchiveWriter
 from pullpush.storage.failure_file import OVERDUE_REASON
+from pullpush.storage.record_spool import RecordSpool
 from pullpush.storage.remote_files import OBJECT_STORE_SCHEMES, Location, RemoteLocation
 from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.store import Store
@@ -68,14 +69,14 @@ class Archiver:
         self._writer = ArchiveWriter(store, reader.run_read, models.replay_round)
         self._deleter = RoundDeleter(reader, store, kept_round_count) if kept_round_count else None
         self._last_problem: str | None = None
-        self._records: list[Record] = []
+        self._records = RecordSpool()
         """The records that `copy_run` has copied."""
 
     def copy_run(self, *, reread_all: bool = False) -> None:
         """Copies the rounds that are committed now, and the files beside them."""
         reader = self._reader
         destination = self._writer.read_destination()  # Before the head, which another copy of this run cannot pass.
-        records = [*self._records, *reader.get_committed_records(len(self._records))]
+        records = reader.spool_records(reader.find_last_committed_round(), self._records)
         if not (config := reader.config):
             check_archive_end(reader.stores[0], records[-1])
             check_archived_cluster_file(reader.stores[0])

@@ -12,6 +12,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.records import Resumption
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
+from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.write_quorum import WriteQuorum
 from pullpush.revocation_files import read_revocations
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
@@ -67,7 +68,10 @@ def resume_replicas(reader: RunReader, round_number: int) -> None:
 
 
 def _get_write_quorum(transport: Transport, view: ReplicaView) -> WriteQuorum:
-    return WriteQuorum.from_servers(view.replica_sets, transport.config, transport.known_servers.server_list)
+    """Returns the quorum of a resumption. One host suffices if the operator's pending edit removes all others."""
+    known = transport.known_servers
+    edits = [ServerList(servers=known.versions[-1].document.servers)] if known.has_pending_version else []
+    return WriteQuorum.from_servers(view.replica_sets, transport.config, known.server_list, *edits)
 
 
 async def _restore_revocations(transport: Transport, view: ReplicaView) -> None:
@@ -112,7 +116,7 @@ async def _hold_heads(reader: RunReader, round_number: int) -> tuple[Resumption,
     if remote_names := _get_write_quorum(transport, view).list_required_peers(names):
         raise UnavailableError(
             f"no round can commit on one of several replica hosts alone; start {' or '.join(remote_names)}, if needed "
-            "with an empty disk"
+            "with an empty disk, or delete its host's entries and run `pullpush init` first"
         )
     newest_round = view.resumable_round
     if newest_round != round_number:

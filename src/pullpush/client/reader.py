@@ -25,6 +25,7 @@ from pullpush.storage.head import (
     read_stored_head,
 )
 from pullpush.storage.record_chain import RecordChain
+from pullpush.storage.record_spool import RecordSpool
 from pullpush.storage.remote_files import Location, RemoteLocation
 from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
@@ -191,6 +192,15 @@ class RunReader:
         """Like `get_records`, but holds one batch at a time. A record's size grows with the worker count."""
         for bounds in list_record_batches(max(first, 0), last):
             yield from self.get_records(*bounds)
+
+    def spool_records(self, last: int, earlier: RecordSpool | None = None) -> RecordSpool:
+        """Returns the records up to `last`, after the `earlier` ones from round 0.
+
+        The newest are read first, since the parent chain grows from the head.
+        """
+        earlier = earlier or RecordSpool()
+        batches = reversed(list_record_batches(len(earlier), last))
+        return earlier.add_records(record for bounds in batches for record in self.get_records(*bounds))
 
     def get_commits(self, last: int) -> list[Commit]:
         """Returns the commits of rounds 0 to `last`."""

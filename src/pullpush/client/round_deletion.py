@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import math
 from collections import deque
-from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from pullpush.client.operations import call_leader
@@ -14,13 +13,14 @@ from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.files import check_pinned_paths
 from pullpush.protocol import routes
-from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.retention import NO_RETENTION, Retention
 from pullpush.protocol.round_copies import list_ranges
 from pullpush.storage.archive_writer import is_round_intact
+from pullpush.storage.record_spool import RecordSpool
 from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.retention import merge_retentions
+from pullpush.storage.sources import list_record_batches
 from pullpush.storage.store import Store
 
 if TYPE_CHECKING:  # The module loads Numba, which reading records does not need.
@@ -42,7 +42,7 @@ class RoundDeleter:
         self._verified_round = 0
         self._sent: Retention | None = None
 
-    def delete_rounds(self, slicing: Slicing, records: Sequence[Record]) -> None:
+    def delete_rounds(self, slicing: Slicing, records: RecordSpool) -> None:
         """Deletes the old rounds of the archived `records`.
 
         Raises UnavailableError unless a replica majority does so.
@@ -74,9 +74,10 @@ class RoundDeleter:
                 raise IntegrityError(f"round {number} in {self._store.location} was damaged after its verification")
         if last_round > self._verified_round:
             rounds = range(self._verified_round, last_round + 1)
-            if self._store.read_records(rounds) != list(records[rounds.start : rounds.stop]):
-                raise IntegrityError(f"{self._store.location} holds other records than the run")
-            commits = [record.commit for record in records[: rounds.stop]]
+            for first, last in list_record_batches(rounds.start, last_round):
+                if self._store.read_records(range(first, last + 1)) != list(records[first : last + 1]):
+                    raise IntegrityError(f"{self._store.location} holds other records than the run")
+            commits = records[: rounds.stop].commits
             unverified = iter(records[rounds.start : rounds.stop])
             deque(verify_rounds(self._reader.run_read, slicing, commits, unverified, [self._store], is_archive=True), 0)
             self._verified_round = last_round

@@ -114,7 +114,7 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
         if head.membership:
             overview.site_sizes = dict(Counter(recent.worker_sites))
         if not overview.audits and head.membership and head.membership.roster and head.membership.roster.auditors:
-            overview.audits = summarize_audits(client.get_records(0, head.round))
+            overview.audits = summarize_audits(client.spool_records(head.round))
         overview.low_tensor_trusts = recent.find_low_tensor_trusts()
         overview.clipped_step_counts = recent.count_clipped_steps()
         if recent.find_left_out_workers():  # Only the timings say when a worker was added.

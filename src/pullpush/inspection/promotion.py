@@ -44,7 +44,7 @@ class Gate:
         if not (has_evaluator or is_stated or evaluations or (lines is not None and not decoded)):
             return None
         if evaluations and max(evaluation.round for evaluation in evaluations) >= len(self._model_hashes):
-            records = self._client.get_committed_records(len(self._model_hashes))
+            records = self._client.iterate_committed_records(len(self._model_hashes))
             self._model_hashes += [record.commit.model_hash for record in records]
         hashes = dict(enumerate(self._model_hashes))
         return [entry for entry in evaluations if hashes.get(entry.round) == entry.model_hash]
@@ -65,7 +65,7 @@ class Gate:
         return select_model(evaluations, settings, last_round, interval, use_best=use_best)
 
     def _find_ungated_best_round(self) -> int:
-        hashes = {record.round: record.commit.model_hash for record in self._client.get_committed_records()}
+        hashes = {record.round: record.commit.model_hash for record in self._client.iterate_committed_records()}
         decoded = decode_evaluations(self._client.read_evaluation_lines() or [])
         best = find_ungated_best(
             [entry for entry in decoded if hashes.get(entry.round) == entry.model_hash], max(hashes)

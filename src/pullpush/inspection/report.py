@@ -28,7 +28,7 @@ def write_report(client: Client, files: RunFiles, path: Path, *, overwrite: bool
         raise ConfigError(f"{path} exists and is not a report of this run, so it is not replaced; move it")
     sites = client.config.worker_sites if client.config else files.load_worker_sites()
     _, is_head = client.find_last_committed()
-    statistics = RunStatistics.select_rounds(client.get_committed_records(), client.get_timings(), sites)
+    statistics = RunStatistics.select_rounds(client.spool_records(), client.get_timings(), sites)
     gate, head = Gate(client, files), statistics.records[-1]
     notes = [] if is_head else [f"No replica answered, so the run may have rounds after round {head.round}."]
     verdict = gate.read_verdict(head.round)

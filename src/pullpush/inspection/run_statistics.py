@@ -1,6 +1,7 @@
 """Statistics of a run, computed from its records and timings."""
 
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
@@ -58,21 +59,22 @@ class LeftOutWorker:
 class RunStatistics:
     """Statistics of consecutive `records`. The first record only marks the start, and has no entry in `timings`."""
 
-    records: list[Record]
+    records: Sequence[Record]
     timings: list[RoundTimings]
     known_sites: list[str]
     """The site of each worker index, for records without a membership. Empty without a cluster file."""
 
     @classmethod
     def select_rounds(
-        cls, records: list[Record], timings: list[RoundTimings], known_sites: list[str]
+        cls, records: Sequence[Record], timings: list[RoundTimings], known_sites: list[str]
     ) -> "RunStatistics":
         """Returns the statistics of `records`, with the entries of the ordered `timings` for the same rounds."""
-        selected_timings = [timing for timing in timings if records[0].round < timing.round <= records[-1].round]
+        rounds = range(records[0].round + 1, records[-1].round + 1)
+        selected_timings = [timing for timing in timings if timing.round in rounds]
         return cls(records, selected_timings, known_sites)
 
     @property
-    def rounds(self) -> list[Record]:
+    def rounds(self) -> Sequence[Record]:
         """The records of the training rounds."""
         return self.records[1:]
 
@@ -213,9 +215,9 @@ class RunStatistics:
         down_weighted = recent._find_down_weighted_workers()
         if down_weighted:
             down_weighted &= self._select_last_rounds(DOWN_WEIGHTED_WINDOW)._find_down_weighted_workers()
-        result = []
+        result, excluded = [], self.records[-1].excluded_workers
         for index, totals in enumerate(recent.worker_totals):
-            if totals.round_count < _MIN_LEFT_OUT_WINDOW or index in self.records[-1].excluded_workers:
+            if totals.round_count < _MIN_LEFT_OUT_WINDOW or index in excluded:
                 continue
             if totals.trust_sum < _LEFT_OUT_TRUST * totals.round_count or index in down_weighted:
                 reasons: dict[str, float] = {

@@ -72,12 +72,12 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
         shortfalls.append(Shortfall(message))
     # The steps that finish_by ordered for each round that trained. None means all.
     orders = [
-        (parent.commit.next_local_steps, record)
-        for parent, record in pairwise(statistics.records)
+        (parent.commit.next_local_steps, index)
+        for index, (parent, record) in enumerate(pairwise(statistics.records), 1)
         if record.commit.rebased_layers is None
     ]
     # A round that was not shortened shows how many steps a fixed deadline allows.
-    full_round = next((record for steps, record in orders if steps is None), None)
+    full_round = next((statistics.records[index] for steps, index in orders if steps is None), None)
     full_steps = median_high([member.steps for member in full_round.sealed] or [0]) if full_round else local_steps
     ordered_count = sum(min(steps or full_steps, full_steps) for steps, _ in orders)
     planned_step_count = (len(orders) + skipped_count) * full_steps

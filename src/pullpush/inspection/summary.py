@@ -160,7 +160,7 @@ def write_run_outputs(
     files = RunFiles.locate(client.config.path if client.config else output_directory)
     gate = Gate(client, files)
     last_round, verdict = gate.wait_for_verdict(client.get_head(), poll_evaluator)
-    records = client.get_records()
+    records = client.spool_records(client.get_head().round)
     sites = client.config.worker_sites if client.config else files.load_worker_sites()
     statistics = RunStatistics.select_rounds(records[: last_round + 1], client.get_timings(), sites)
     head = records[last_round]

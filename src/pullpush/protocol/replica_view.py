@@ -338,11 +338,10 @@ class ReplicaView:
             return f"{', '.join(loading)} is still reading its disk"
         if self._replaced:
             return "; ".join(f"{name} {problem}" for name, problem in sorted(self._replaced.items()))
-        remedy = "if that replica is permanently lost, " + (
-            "start an empty replacement, even if you have deleted its entry; the run needs two replica hosts"
-            if self._lacks_second_host()
-            else f"`pullpush resume --round {self.resumable_round}` continues without its rounds"
-        )
+        remedy = f"`pullpush resume --round {self.resumable_round}` continues without its rounds"
+        if self._lacks_second_host():
+            remedy = f"start an empty replacement; or, once `pullpush init` has removed its host's entries, {remedy}"
+        remedy = f"if that replica is permanently lost, {remedy}"
         if extra_names := set(self.list_absent()) - self.replica_sets.names:
             return f"{', '.join(sorted(extra_names))} was added after the newest round here: start it, or, {remedy}"
         known_names = {*self._config.servers, *(spec.name for spec in self.server_list.leaving_replicas)}
@@ -351,7 +350,7 @@ class ReplicaView:
         return remedy
 
     def _lacks_second_host(self) -> bool:
-        """Returns whether a majority answers from only one of several replica hosts, which `resume` refuses."""
+        """Returns whether a majority answers from only one of several replica hosts, on which no round can commit."""
         servers = self._config.document.servers
         return (
             self.replica_sets.has_majority(self.current_statuses)

@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import contextlib
 import itertools
-import operator
 import tempfile
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -38,6 +37,7 @@ from pullpush.storage.archive import (
 )
 from pullpush.storage.archived_cluster_file import copy_cluster_file
 from pullpush.storage.blocking_read import ReadRunner
+from pullpush.storage.record_spool import RecordSpool
 from pullpush.storage.sources import Source
 from pullpush.storage.store import THREAD_COUNT, TIMINGS_FILE_NAME, Store
 
@@ -53,7 +53,7 @@ class ArchiveContent:
     """A run, as one pass copies it."""
 
     slicing: Slicing
-    records: Sequence[Record]
+    records: RecordSpool
     timings: Sequence[RoundTimings]
     evaluation_lines: Sequence[bytes] | None
     revoked: Collection[Revocation]
@@ -129,8 +129,8 @@ class ArchiveWriter:
         rounds = {*itertools.islice(self._reread_queue, reread_count), *self._losses, *new_rounds}
         if copied_count:
             rounds |= store.find_missing_rounds(content.slicing, copied_count - 1)
-            rounds |= store.find_truncated_rounds(content.slicing, [record.commit for record in records[:copied_count]])
-        self._copy_rounds(content.slicing, [records[number] for number in sorted(rounds)])
+            rounds |= store.find_truncated_rounds(content.slicing, records[:copied_count].commits)
+        self._copy_rounds(content.slicing, records, sorted(rounds))
         _check_records(store, records[:1])  # The index may be unchanged, and then no write checks the owner.
         write_index(store, index)
         self._reread_queue.rotate(-reread_count)
@@ -172,9 +172,12 @@ class ArchiveWriter:
         store.publish_files()
         return index
 
-    def _copy_rounds(self, slicing: Slicing, records: Sequence[Record]) -> None:
-        """Copies the missing or damaged `records`. Later rounds are downloaded while earlier rounds are written."""
+    def _copy_rounds(self, slicing: Slicing, records: Sequence[Record], rounds: Sequence[int]) -> None:
+        """Copies the missing or damaged `rounds`. Later rounds are downloaded while earlier rounds are written."""
         store = self._store
+
+        def needs_copy(round_number: int) -> bool:
+            return not is_round_intact(store, slicing, records[round_number])
 
         def write_round(record: Record, payloads: list[Bytes], previous: Future[None] | None) -> None:
             """Writes the record after `previous` has ended, so that an interrupted copy has no gap."""
@@ -200,9 +203,8 @@ class ArchiveWriter:
                 losses[round_number] = error
 
         with ThreadPoolExecutor(window) as pool:
-            is_intact = list(pool.map(partial(is_round_intact, store, slicing), records))
-            for record in itertools.compress(records, map(operator.not_, is_intact)):
-                payloads, parts = [], {}
+            for round_number in itertools.compress(rounds, list(pool.map(needs_copy, rounds))):
+                record, payloads, parts = records[round_number], [], {}
                 with defer_loss(record.round):
                     payloads = self._run_read(partial(read_aggregate, record.commit)) if record.round else []
                 for index in slicing.list_stored_parts(record.round):
@@ -216,10 +218,7 @@ class ArchiveWriter:
             if pending:
                 pending[-1].result()
         # The file that the run lacks may be another than the one that the store lacked.
-        failed = [record for record in records if record.round in losses]
-        self._losses = {
-            record.round: losses[record.round] for record in failed if not is_round_intact(store, slicing, record)
-        }
+        self._losses = {number: error for number, error in losses.items() if needs_copy(number)}
 
     def _read_snapshot_part(self, commit: Commit, index: int) -> list[Bytes]:
         try:

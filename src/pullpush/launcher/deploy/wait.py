@@ -40,13 +40,13 @@ def _follow_run(
     with RunMonitor(config) as monitor:
         while not monitor.head and not monitor.is_overdue:
             monitor.poll()
-        records = client.get_committed_records()
+        records = client.spool_records()
         check_initial_model(config, records[0])
         # Checked early, so that a conflict is not reported hours later.
         check_output_files(config.path.parent, records)
         for record in records:
             on_commit(record)
-        monitor.on_commit = lambda record: on_commit(record) if record.round > records[-1].round else None
+        monitor.on_commit = lambda record: on_commit(record) if record.round >= len(records) else None
         while not monitor.is_final and not monitor.is_overdue:
             monitor.poll()
             evaluator.poll()

@@ -154,7 +154,7 @@ class LocalRun:
             return RunResult(summary, error)
         except RunFailedError:
             with contextlib.suppress(UnavailableError), Client(self.config, timeout_seconds=5) as client:
-                write_rounds_file(self.config.path.parent, client.get_records(1))
+                write_rounds_file(self.config.path.parent, client.spool_records(client.get_head().round)[1:])
             raise
         except KeyboardInterrupt:
             is_pending = self._record.is_export_pending
