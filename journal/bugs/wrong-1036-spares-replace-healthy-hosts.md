@@ -11,3 +11,15 @@
 **Cost.** A worker that resets in one round of ten is replaced after ten times `takeover_seconds`. Its weight falls as before, which also holds for an honest worker that is killed three times in a few rounds, each time just after its upload: it keeps a quarter of its weight for a while.
 
 **Tests.** Three tests in `tests/server/test_audit_decisions.py`, and `test_pardoned_worker_has_takeover_seconds_to_return` in `tests/server/test_audit_protocol.py`.
+
+## What remains: restarts just after an upload
+
+A worker that is killed between its upload and the next round's start has no successor state, and resets. An attacker that resets at will, and reconnects each time, sends the same messages, so the rule cannot excuse one without the other. Only the worker could avoid the reset. These were judged by reading, and none was built:
+
+| Option | Why not |
+|---|---|
+| Continue from the sealed round's *starting* state, as after [a diverged round](wrong-1043-nan-sample-uses-spares.md) | The leader's expected correction contains that round. If the leader undid it, an attacker could choose which rounds enter its correction. |
+| Store the state once more before the aggregate arrives | It doubles the writes of every round, and the download would have to absorb the aggregate into a stored state. |
+| Train the sealed round again after the restart | The worker needs the previous model, and misses one more round, which costs about as much as one reset. |
+
+The expected failure is `test_worker_that_restarts_after_three_uploads_keeps_its_weight` in `tests/server/test_audit_decisions.py`.

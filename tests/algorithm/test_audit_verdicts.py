@@ -260,7 +260,7 @@ def test_spare_does_not_answer_for_its_predecessor(fleet):
 
 @pytest.mark.parametrize(
     ("behavior", "round_count", "reason"),
-    [({"absent": [0]}, 18, "absent"), ({"resets": [0]}, 3, "resets"), ({"step_fractions": {0: 0.1}}, 18, "few_steps")],
+    [({"absent": [0]}, 18, "absent"), ({"resets": [0]}, 3, "resets")],
 )
 def test_spare_takes_over_from_an_irregular_worker(fleet, behavior, round_count, reason):
     fleet.run_rounds(round_count - 1, **behavior)
@@ -272,7 +272,7 @@ def test_spare_takes_over_from_an_irregular_worker(fleet, behavior, round_count,
 def test_stragglers_drained_workers_and_random_absences_use_no_spare(fleet):
     for _ in range(100):
         absent = [1, *fleet.generator.choice(40, 10, replace=False)]
-        fleet.run_rounds(absent=absent, step_fractions={0: 1 / 3}, is_in_use=np.arange(40) != 1)
+        fleet.run_rounds(absent=absent, step_fractions={0: 1 / 3, 2: 0.1}, is_in_use=np.arange(40) != 1)
         assert get_replacements(fleet) == {}
 
 

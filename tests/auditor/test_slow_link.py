@@ -35,3 +35,32 @@ def test_uploads_in_progress_share_the_time_and_hold_their_slots(tmp_path, monke
             assert [audit.holds_slot for audit in audits] == [True, True, True, False]
 
     asyncio.run(receive_slowly())
+
+
+@pytest.mark.parametrize(
+    ("upload_seconds", "problem", "expected_seconds"),
+    [(250, None, 250), (400, "the worker sent 8% of its state in 31 s", 31)],
+)
+def test_upload_outlasts_the_timeout_if_it_keeps_its_pace(
+    tmp_path, monkeypatch, upload_seconds, problem, expected_seconds
+):
+    """WRONG-1313. After the first timeout it holds no slot."""
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(state_inbox, "time", SimpleNamespace(monotonic=lambda: clock.now))
+
+    async def receive_slowly():
+        inbox, stream = StateInbox(2000, Mock()), asyncio.StreamReader()
+        with inbox.expect_state(1, 1, "host", tmp_path / "state", 2000) as delivery:
+            call = Mock(arguments=["1", "1"], request=SimpleNamespace(content_length=2000, content=stream))
+            upload = asyncio.create_task(inbox.receive_state(call, "host"))
+            waiting = asyncio.create_task(inbox.wait_for_state(delivery))
+            while not waiting.done():
+                stream.feed_data(bytes(2000 // upload_seconds))
+                await asyncio.sleep(0)
+                clock.now += 1
+                inbox.record_leader_contact()
+                await asyncio.wait([waiting], timeout=0.001)
+                assert Audit(Mock(), is_stalled=True, awaited=delivery).holds_slot == (clock.now <= 30)
+            assert (waiting.result(), clock.now, upload.done()) == (problem, expected_seconds, not problem)
+
+    asyncio.run(receive_slowly())

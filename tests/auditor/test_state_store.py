@@ -1,9 +1,19 @@
 """A worker keeps exactly the states that an audit, or its own next round, can need."""
 
+import asyncio
+import logging
+import os
+import queue
+import resource
+import threading
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
 from pullpush.algorithm.audit.picks import RETAINED_STATE_COUNT
+from pullpush.concurrency import LoopThread, Signal
+from pullpush.worker.audit.link import AuditLink
 from pullpush.worker.audit.state_file import read_safetensors_pieces
 from pullpush.worker.audit.state_store import StateStore
 from pullpush.worker.state import CarriedState
@@ -83,8 +93,48 @@ def test_damaged_state_and_another_runs_are_not_loaded(tmp_path, index):
     assert not stored.path.exists()
 
 
-def test_unwritable_directory_still_gives_the_hash(tmp_path, caplog):
+def test_unwritable_directory_keeps_the_states_in_memory(tmp_path, caplog):
     (tmp_path / "file").touch()
     store = StateStore(tmp_path / "file", "run")
-    assert store.save_state(create_state(1), 5, "n4", ()) == create_state(1).compute_hash()
-    assert "will fail audits" in caplog.text and not store.register_restart("n4")
+    for number in range(2, 20):
+        state_hash = store.save_state(create_state(number), number, f"n{number - 1}", retained_rounds={4})
+    assert list_rounds(store) == [4, *range(20 - RETAINED_STATE_COUNT, 20)]
+    assert state_hash == create_state(19).compute_hash() == store.load_successor("n18", 19).compute_hash()
+    assert "stay in memory" in caplog.text and not store.register_restart("n4")
+
+
+@pytest.mark.parametrize("max_size", [0, 1000, 20_000, 80_100])
+def test_state_is_complete_wherever_the_disk_fills(tmp_path, max_size):
+    """WRONG-1311"""
+    store, arrays = StateStore(tmp_path, "run"), {"optimizer.0": np.arange(2000.0)}
+    state = CarriedState(arrays | {"consensus.correction": np.arange(8000.0)})
+    expected_hash, limits = state.compute_hash(), resource.getrlimit(resource.RLIMIT_FSIZE)
+    logging.disable()  # The limit applies to the captured output too.
+    resource.setrlimit(resource.RLIMIT_FSIZE, (max_size, limits[1]))
+    try:
+        store.stage_arrays(arrays)
+        arrays["optimizer.0"] += 1
+        store.save_state(state, 5, "n4", ())
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        logging.disable(logging.NOTSET)
+    (stored,) = store.list_states()
+    assert stored.content and stored.read_state().compute_hash() == expected_hash
+
+
+def test_saved_state_is_synced_without_delaying_its_hash(tmp_path, monkeypatch):
+    """WRONG-1312"""
+    may_sync, synced_paths = threading.Event(), queue.Queue()
+    monkeypatch.setattr(
+        os, "fsync", lambda number: may_sync.wait() and synced_paths.put(os.readlink(f"/dev/fd/{number}"))
+    )
+    connection, store = Mock(announcement=None, changed=Signal()), StateStore(tmp_path, "run")
+    thread = LoopThread()
+    try:
+        AuditLink(thread, connection, store).start_saving(create_state(1), 5, "n4").result(60)
+        may_sync.set()
+        path = store.list_states()[0].path
+        assert [synced_paths.get(timeout=60) for _ in range(2)] == [str(path), str(path.parent)]
+    finally:
+        may_sync.set()
+        thread.close(lambda: asyncio.sleep(0))

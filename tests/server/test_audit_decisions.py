@@ -212,3 +212,11 @@ def test_attackers_that_hold_all_shards_of_an_auditor_cannot_claim_another_envir
     pool.set_fleet([AuditorSpec(name="auditor", host="localhost", port=1, site="a")], ["a", *"b" * 9], history)
     pool.add_poll("auditor", AuditorPoll(incarnation="first", environment={"device": "cpu"}), now=0)
     assert pool.find_unverifiable({0: claim}) == {0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1036: an attacker that resets sends the same")
+def test_worker_that_restarts_after_three_uploads_keeps_its_weight():
+    fleet = AuditFleet(10)
+    fleet.run_rounds(40)
+    fleet.run_rounds(3, resets=[0])
+    assert fleet.run_rounds(3).result.weight_fractions[0] > 0.9

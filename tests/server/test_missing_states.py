@@ -190,3 +190,8 @@ def test_worker_whose_audits_are_lost_while_others_pass_counts_as_unaudited():
     leader.unreplayable_workers.add(0)
     leader.run_rounds(90)
     assert (leader.list_failures(), leader.list_unaudited()) == ([], [0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1313: an attacker that trickles sends the same")
+def test_worker_with_a_slow_uplink_keeps_its_weight():
+    assert run_leader(0, lambda _, worker: 0.1 if worker else 25, 60).weightless_rounds == {}

@@ -121,25 +121,25 @@ class Replayer:
             return ReplayResult(outcome="missing_state", detail="the worker claims another environment")
         assert claims[0] is not None
         first_round = task.contributions[0].header.round
-        state_path = inputs.get_state_path(first_round)
+        state_path, state_size = inputs.get_state_path(first_round), self.profile.state_size
         async with contextlib.AsyncExitStack() as early_start:
-            with self.inbox.expect_state(task.audit_id, first_round, task.host, state_path) as delivery:
+            with self.inbox.expect_state(task.audit_id, first_round, task.host, state_path, state_size) as delivery:
                 process: ReplayProcess | None = await early_start.enter_async_context(
                     self._start_replay(task, inputs, claims[0])
                 )
                 with audit.measure_phase("model"):
                     rounds = [await self.cache.write_inputs(entry, inputs) for entry in task.contributions]
                 if not claims[0].is_reset:
-                    prompt_seconds = _PROMPT_SECONDS + self.profile.state_size / _PROMPT_BYTES_PER_SECOND
+                    prompt_seconds = _PROMPT_SECONDS + state_size / _PROMPT_BYTES_PER_SECOND
                     with audit.measure_phase("state"):
                         if not await self.inbox.wait_for_answer(delivery, prompt_seconds):
                             await early_start.aclose()
                             process, audit.is_stalled, audit.awaited = None, True, delivery
-                        if problem := await self.inbox.wait_for_state(delivery, self.profile.state_size):
+                        if problem := await self.inbox.wait_for_state(delivery):
                             return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
                     audit.is_stalled, audit.awaited = False, None
                     audit.state_seconds = delivery.received_at - delivery.expected_at
-                    size_ratio = self.profile.state_size / state_path.stat().st_size
+                    size_ratio = state_size / state_path.stat().st_size
                     audit.transfer_seconds = audit.state_seconds * max(size_ratio, 1)
             chains = _split_at_restarts(rounds)
             job_starts = [chain[0] for chain in chains[1:]] + rounds[-1:] * task.needs_cleared_sketch

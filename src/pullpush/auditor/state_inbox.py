@@ -19,6 +19,10 @@ from pullpush.transport.service import Call
 STATE_TIMEOUT_SECONDS = 30.0
 """Long enough for a launcher to restart a worker, which then serves its stored states."""
 _MIN_BYTES_PER_SECOND = 5e6
+_MAX_TIMEOUT_FACTOR = 10
+"""An upload may take this many timeouts if it keeps that pace. A state is about 30 updates long, so a slower link
+hardly delivers an update in a round. An attacker can trickle its state too, so some limit is needed.
+"""
 _MAX_POLL_SECONDS = 2.0
 _PROGRESS_SECONDS = 3.0
 """An upload is in progress if a byte has arrived within this time."""
@@ -52,11 +56,16 @@ class Delivery:
     """When the newest byte arrived."""
     charged_seconds: float = 0.0
     """The time that counts toward the timeout."""
+    expected_size: int = 0
+    received_fraction: float = 0.0
+    """The largest fraction of a state that one upload has delivered."""
+    is_extended: bool = False
+    """Whether the first timeout has passed. Such an upload is too slow to use the link up."""
 
     @property
     def is_in_progress(self) -> bool:
         """Whether the upload is using the link."""
-        return not self.is_done and time.monotonic() < self.received_at + _PROGRESS_SECONDS
+        return not (self.is_done or self.is_extended) and time.monotonic() < self.received_at + _PROGRESS_SECONDS
 
 
 class StateInbox:
@@ -83,10 +92,12 @@ class StateInbox:
         self._changed.notify()
 
     @contextlib.contextmanager
-    def expect_state(self, audit_id: int, round_number: int, host: str, path: Path) -> Iterator[Delivery]:
+    def expect_state(
+        self, audit_id: int, round_number: int, host: str, path: Path, expected_size: int = 0
+    ) -> Iterator[Delivery]:
         """Accepts one state from `host` during the block."""
         key = str(audit_id), str(round_number)
-        self._deliveries[key] = delivery = Delivery(key, host, path)
+        self._deliveries[key] = delivery = Delivery(key, host, path, expected_size=expected_size)
         try:
             yield delivery
         finally:
@@ -99,17 +110,25 @@ class StateInbox:
         delivery.relay = start_task(self._fetch_state(delivery))
         return await self._changed.wait_until(lambda: delivery.is_done, timeout_seconds)
 
-    async def wait_for_state(self, delivery: Delivery, expected_size: int) -> str | None:
+    async def wait_for_state(self, delivery: Delivery) -> str | None:
         """Returns why the state is missing, or None. Raises UnavailableError if this machine cannot store it.
 
         The leader counts a missing state only after a retry at an auditor that other workers have reached meanwhile.
         """
-        timeout_seconds = STATE_TIMEOUT_SECONDS + expected_size / _MIN_BYTES_PER_SECOND
-        deadline = delivery.charged_seconds + timeout_seconds
-        await self._changed.wait_until(lambda: delivery.is_done or delivery.charged_seconds >= deadline)
+        timeout_seconds = STATE_TIMEOUT_SECONDS + delivery.expected_size / _MIN_BYTES_PER_SECOND
+        started_seconds = delivery.charged_seconds
+
+        def has_ended() -> bool:
+            timeout_count = (delivery.charged_seconds - started_seconds) / timeout_seconds
+            delivery.is_extended = timeout_count >= 1
+            return delivery.is_done or timeout_count >= max(_MAX_TIMEOUT_FACTOR * delivery.received_fraction, 1)
+
+        await self._changed.wait_until(has_ended)
         if delivery.error:
             raise UnavailableError(f"the state cannot be stored: {delivery.error}")
-        return delivery.problem if delivery.is_done else f"the worker sent no state in {timeout_seconds:.0f} s"
+        sent = f"{delivery.received_fraction:.0%} of its state" if delivery.received_fraction else "no state"
+        seconds = delivery.charged_seconds - started_seconds
+        return delivery.problem if delivery.is_done else f"the worker sent {sent} in {seconds:.0f} s"
 
     async def receive_state(self, call: Call, host: str) -> bool:
         """Handles STORE_STATE. A restarted worker's upload replaces any unfinished earlier upload."""
@@ -159,6 +178,9 @@ async def _store_body(content: StreamReader, delivery: Delivery, size: int) -> O
                 raise RefusedError("truncated", "the body ended before its declared length")
             piece += data
             delivery.received_at = time.monotonic()
+            delivery.received_fraction = max(
+                delivery.received_fraction, (offset + len(piece)) / max(size, delivery.expected_size)
+            )
         try:
             with delivery.path.open("ab" if offset else "wb") as file:
                 file.write(piece)

@@ -97,4 +97,4 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     worker that loses a picked state would use up a spare.
     """
     replaces_irregular_workers: bool = True
-    """Whether spares take over from workers that keep missing rounds, resetting or taking few steps."""
+    """Whether spares take over from workers that keep missing rounds or resetting."""

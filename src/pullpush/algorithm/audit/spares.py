@@ -1,4 +1,4 @@
-"""Decides which indices spares take over. Replays do not detect absences, resets or few steps, so these are counted."""
+"""Decides which indices spares take over. Replays do not detect absences or resets, so these are counted."""
 
 from enum import IntFlag, StrEnum
 
@@ -20,11 +20,6 @@ SPARE_START_ROUND_COUNT = 100
 """A spare does not count as absent for this many rounds, or a slow start would use up one spare after another."""
 MAX_RESET_RATE = 0.05
 """Limit of a worker's reset rate. A worker reaches it after 3 resets in a row, or with a reset in every 25 rounds."""
-MAX_SHORT_ROUND_RATE = 0.3
-SHORT_ROUND_FRACTION = 0.25
-"""A round is short below this fraction of the median worker's steps. An honest straggler takes a third of those steps,
-and the default minimum is a tenth.
-"""
 LONG_UPDATE_SPREADS = 10.0
 """A reset is not counted after an update that is this many spreads from the aggregate. A worker must reset once its
 offset, a decaying sum of these distances, reaches 30 spreads. The leader does not have that sum, so no exact test
@@ -37,7 +32,6 @@ class Irregularity(IntFlag):
 
     ABSENT = 1
     RESETS = 2
-    FEW_STEPS = 4
 
 
 class ReplacementReason(StrEnum):
@@ -50,13 +44,12 @@ class ReplacementReason(StrEnum):
     WRONG_CORRECTIONS = "wrong_corrections"
     RESETS = "resets"
     ABSENT = "absent"
-    FEW_STEPS = "few_steps"
 
 
 def update_irregularities(histories: Histories, standings: Standings, inputs: AuditInputs) -> None:
-    """Advances the rates of absence, resets and short rounds in `histories`. Call before updating `last_rounds`."""
+    """Advances the rates of absence and resets in `histories`. Call before updating `last_rounds`."""
     sealed = inputs.sealed
-    events = np.zeros((3, sealed.worker_count))
+    events = np.zeros((2, sealed.worker_count))
     is_starting = (histories.last_rounds == 0) & (standings.voided_rounds > 0)
     is_starting &= inputs.round_number <= standings.voided_rounds + SPARE_START_ROUND_COUNT
     events[0] = inputs.is_in_use & ~is_starting
@@ -64,9 +57,8 @@ def update_irregularities(histories: Histories, standings: Standings, inputs: Au
     is_ordered = inputs.is_reset & standings.has_reset_order[sealed.workers]
     is_excused = is_ordered | histories.has_long_update[sealed.workers] | (histories.last_rounds[sealed.workers] == 0)
     events[1, sealed.workers] = inputs.is_reset & ~is_excused
-    events[2, sealed.workers] = sealed.step_fractions < SHORT_ROUND_FRACTION * np.median(sealed.step_fractions)
     histories.irregularities[:] = (events * np.array(list(Irregularity))[:, None]).sum(axis=0)
-    all_rates = histories.absence_rates, histories.reset_rates, histories.short_round_rates
+    all_rates = histories.absence_rates, histories.reset_rates
     for rates, values in zip(all_rates, events, strict=True):
         rates += AVERAGING_RATE * (values - rates)
     # An ordered reset causes a bias like any other reset, but ordered resets never add up to a loss of weight or a
@@ -92,7 +84,6 @@ def list_replacements(
         absence_excesses = histories.absence_rates - np.median(histories.absence_rates)
         masks[ReplacementReason.RESETS] = histories.reset_rates > MAX_RESET_RATE
         masks[ReplacementReason.ABSENT] = absence_excesses > MAX_ABSENCE_RATE
-        masks[ReplacementReason.FEW_STEPS] = histories.short_round_rates > MAX_SHORT_ROUND_RATE
     reasons: dict[int, ReplacementReason] = {}
     for reason, mask in masks.items():
         for worker in sorted(np.flatnonzero(mask).tolist(), key=lambda index: -shard_sizes[index]):

@@ -74,9 +74,10 @@ class Histories(Struct, frozen=True, kw_only=True):
     last_rounds: Indices
     """The round of the worker's last contribution, or 0."""
     absence_rates: Doubles
-    """`absence_rates`, `reset_rates` and `short_round_rates` are moving averages of events per round."""
+    """`absence_rates` and `reset_rates` are moving averages of events per round."""
     reset_rates: Doubles
     short_round_rates: Doubles
+    """Unused, but a part of the stored format."""
     irregularities: Indices = _create_optional_column(np.int64)
     """Bit flags of `spares.Irregularity`: what the worker did in the state's round."""
     has_long_update: Mask = _create_optional_column(np.bool_)

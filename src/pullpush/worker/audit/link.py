@@ -97,5 +97,13 @@ class AuditLink:
 
     def start_saving(self, state: CarriedState, round_number: int, previous_nonce: str) -> Future[str]:
         """Starts storing `state` on a thread. Returns a future of its hash, which completes once it is stored."""
-        arguments = state, round_number, previous_nonce, self.order.retained_rounds
-        return self._thread.submit(asyncio.to_thread(self.store.save_state, *arguments))
+        retained_rounds = self.order.retained_rounds
+
+        async def save_and_sync() -> str:
+            state_hash = await asyncio.to_thread(
+                self.store.save_state, state, round_number, previous_nonce, retained_rounds
+            )
+            start_task(asyncio.to_thread(self.store.sync_states))  # A slow disk must not delay the upload.
+            return state_hash
+
+        return self._thread.submit(save_and_sync())

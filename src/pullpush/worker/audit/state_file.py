@@ -3,6 +3,8 @@
 The file holds the arrays' bytes, the JSON header, and the header's length as 8 little-endian bytes.
 """
 
+import contextlib
+import io
 import itertools
 import json
 import os
@@ -34,11 +36,13 @@ class _Entry(NamedTuple):
 class StateWriter:
     """Hashes a state and writes it over any file at `path`, since cached pages cost much less than new pages.
 
-    No method raises OSError, since the hash is needed in any case.
+    No method raises OSError. After one, the file continues in memory, since the arrays change before the next call.
     """
 
     def __init__(self, path: Path) -> None:
         self.error: OSError | None = None
+        self.buffer = io.BytesIO()
+        """The file's content after an `error`."""
         self._path = path
         self._entries: list[_Entry] = []
 
@@ -70,16 +74,28 @@ class StateWriter:
         return sum(entry.array.nbytes for entry in self._entries)
 
     def _write_pieces(self, offset: int, pieces: list[memoryview], *, is_end: bool = False) -> None:
-        try:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            self._path.touch()
-            with self._path.open("r+b") as file:
-                file.seek(offset)
-                file.writelines(pieces)
-                if is_end:
-                    file.truncate()
-        except OSError as error:
-            self.error = error
+        if not self.error:
+            try:
+                self._path.parent.mkdir(parents=True, exist_ok=True)
+                self._path.touch()
+                with self._path.open("r+b") as file:
+                    return _write_at(file, offset, pieces, is_end)
+            except OSError as error:
+                self.move_to_memory(error, offset)
+        _write_at(self.buffer, offset, pieces, is_end)
+
+    def move_to_memory(self, error: OSError, size: int = -1) -> None:
+        """Copies the file's first `size` bytes to `buffer`."""
+        self.error = error
+        with contextlib.suppress(OSError), self._path.open("rb") as file:
+            self.buffer.write(file.read(size))
+
+
+def _write_at(file: BinaryIO, offset: int, pieces: list[memoryview], is_end: bool) -> None:
+    file.seek(offset)
+    file.writelines(pieces)
+    if is_end:
+        file.truncate()
 
 
 def _read_header(file: BinaryIO) -> tuple[bytes, int]:

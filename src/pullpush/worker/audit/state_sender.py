@@ -69,7 +69,7 @@ async def _upload_state(
             body: bytes | Stream = b""
             for stored in store.list_states():
                 if stored.round == request.round:
-                    file = stack.enter_context(stored.path.open("rb"))
-                    body = Stream(os.fstat(file.fileno()).st_size, read_pieces(file))
+                    file = stack.enter_context(stored.open_file())
+                    body = Stream(file.seek(0, os.SEEK_END), read_pieces(file))
             async with connection.transport.request(server, path, body, headers={"Connection": "close"}):
                 return

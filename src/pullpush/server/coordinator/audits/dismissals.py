@@ -21,7 +21,6 @@ from pullpush.server.coordinator.audits.weighing import POLICY
 _IRREGULARITIES = {
     ReplacementReason.RESETS.value: Irregularity.RESETS,
     ReplacementReason.ABSENT.value: Irregularity.ABSENT,
-    ReplacementReason.FEW_STEPS.value: Irregularity.FEW_STEPS,
 }
 MAX_START_FACTOR = 10
 """A starting script excuses an absence for at most this multiple of `takeover_seconds`, since a hostile launcher can

@@ -125,6 +125,7 @@ class AuditDispatcher:
         is_control = is_readable & (standings.statuses == Status.ACTIVE)
         is_control[[*pool.deferred, *(request.worker for request in pool.missing_states.awaited[name])]] = False
         is_due = is_readable.copy()
+        is_due[list(pool.find_withholding(now) - state.pins.keys())] = False  # More uploads would only slow the first.
         if state.revealable_evidence and not needs_witness:  # Otherwise a paused run would repeat verified rounds.
             is_verified = standings.verified_rounds >= state.revealable_evidence.round_number
             is_verified[list(state.pins)] = False
