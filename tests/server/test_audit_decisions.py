@@ -219,4 +219,4 @@ def test_worker_that_restarts_after_three_uploads_keeps_its_weight():
     fleet = AuditFleet(10)
     fleet.run_rounds(40)
     fleet.run_rounds(3, resets=[0])
-    assert fleet.run_rounds(3).result.weight_fractions[0] > 0.9
+    assert fleet.run_rounds(3)[0] > 0.9
