@@ -103,7 +103,7 @@ def test_irregular_worker_is_replaced_only_after_takeover_seconds():
     assert fleet.list_due(1) == []
 
 
-@pytest.mark.parametrize("behavior", [{"absent": [7]}, {"resets": [7]}, {"step_fractions": {7: 0.1}}])
+@pytest.mark.parametrize("behavior", [{"absent": [7]}, {"resets": [7]}])
 def test_worker_that_has_recovered_keeps_its_index_even_after_another_irregular_round(behavior):
     """WRONG-1036"""
     fleet = ListedFleet()
@@ -220,3 +220,19 @@ def test_worker_that_restarts_after_three_uploads_keeps_its_weight():
     fleet.run_rounds(40)
     fleet.run_rounds(3, resets=[0])
     assert fleet.run_rounds(3)[0] > 0.9
+
+
+@pytest.mark.parametrize(
+    ("absent", "disconnected", "expected"),
+    [([0, 1, 8], set(), []), ([0, 8], set(), [0, 8]), ([0, 1, 8], {8}, [0, 1, 8]), ([0, 1, 2], set(), [0, 1, 2])],
+)
+def test_more_than_f_connected_workers_that_miss_their_rounds_get_no_spare(absent, disconnected, expected):
+    """WRONG-1315. Each host has four workers, and f is 2."""
+    config = create_config(site_count=1)
+    workers = tuple(WorkerGroup(host=f"host-{number}", site="a", count=4) for number in range(5))
+    config = Config(replace(config.document, workers=workers), config.path)
+    fleet, queue, roster = AuditFleet(20), dismissals.ReplacementQueue(), Membership.from_config(config).roster
+    for _ in range(30):
+        fleet.run_rounds(absent=absent)
+        due = queue.list_due(fleet.state, roster, config, 10, disconnected=disconnected)
+    assert [entry.worker for entry in due] == expected

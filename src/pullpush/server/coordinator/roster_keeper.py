@@ -186,7 +186,7 @@ class RosterKeeper:
             membership = roster_changes.plan_takeovers(membership, vacant | revoked, waiting_hosts)
             if audits:
                 starting = self._presence.list_starting_indices(current, time.monotonic())
-                membership = audits.plan_replacements(membership, waiting_hosts, starting)
+                membership = audits.plan_replacements(membership, waiting_hosts, starting, connected)
             contributors = (connected & set(head.contributors)) - term.run.revoked
             return roster_changes.count_contributors(membership, contributors, term.config.algorithm)
 

@@ -131,13 +131,15 @@ class ReplacementQueue:
         *,
         starting: Set[int] = frozenset(),
         undecidable: Collection[int] = (),
+        disconnected: Set[int] = frozenset(),
     ) -> list[Dismissal]:
         """Advances the timers by `seconds`, and returns the due entries in the order in which they get spares.
 
         `state` must reflect `roster`. `starting` are the workers whose scripts are starting, and `undecidable` the
         accused workers that have no auditor for their second replay.
         """
-        self._timers = {entry: self._timers.get(entry, _Timer()) for entry in _list_entries(state, roster, config)}
+        entries = _remove_shared_faults(_list_entries(state, roster, config), disconnected, config.byzantine_count)
+        self._timers = {entry: self._timers.get(entry, _Timer()) for entry in entries}
         due, timeout = [], roster.takeover_seconds
         for entry, timer in self._timers.items():
             if entry.reason == ReplacementReason.MISMATCHED:
@@ -164,6 +166,18 @@ def _advance_timer(timer: _Timer, round_number: int, seconds: float, timeout: fl
     timer.first_round = timer.first_round or round_number
     timer.seconds += seconds
     return timer.seconds >= timeout and round_number > timer.first_round
+
+
+def _remove_shared_faults(entries: list[Dismissal], disconnected: Set[int], byzantine_count: int) -> list[Dismissal]:
+    """Returns `entries` without each irregularity that more than f connected workers have, on several hosts.
+
+    They include an honest worker, so a server, a link or the script is at fault, and a spare would fail alike.
+    """
+    for reason in _IRREGULARITIES:
+        hosts = [entry.host for entry in entries if entry.reason == reason and entry.worker not in disconnected]
+        if len(hosts) > byzantine_count and len(set(hosts)) > 1:
+            entries = [entry for entry in entries if entry.reason != reason]
+    return entries
 
 
 def _list_entries(state: AuditState, roster: Roster, config: Config) -> list[Dismissal]:

@@ -176,7 +176,9 @@ class AuditKeeper:
         self._is_sealed = False
         self._follow_membership(is_announced=False)
         # Rounds can be shorter than the interval of `plan_replacements`.
-        self._replacements.list_due(self._dispatcher.history.state, self._roster, self._term.config, 0.0)
+        disconnected = set(range(self._term.config.worker_count)) - connected_workers
+        state = self._dispatcher.history.state
+        self._replacements.list_due(state, self._roster, self._term.config, 0.0, disconnected=disconnected)
 
     def reveal_order(self, worker: int) -> AuditOrder:
         """Returns the order for a worker's announcement, and notes that the worker may now know of its audits."""
@@ -190,7 +192,9 @@ class AuditKeeper:
 
     # The roster
 
-    def plan_replacements(self, membership: Membership, waiting_hosts: Set[str], starting: Set[int]) -> Membership:
+    def plan_replacements(
+        self, membership: Membership, waiting_hosts: Set[str], starting: Set[int], connected: Set[int]
+    ) -> Membership:
         """Assigns waiting spares to the indices that the rule lists.
 
         `starting` has the workers whose scripts are starting.
@@ -205,6 +209,7 @@ class AuditKeeper:
             self._term.config,
             seconds,
             starting=starting,
+            disconnected=set(range(len(roster.hosts))) - connected,
             undecidable=dispatcher.list_undecidable(now),
         )
         if self.find_pause_reason():  # The accused hosts are probably honest.
