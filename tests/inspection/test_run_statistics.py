@@ -13,6 +13,7 @@ from pullpush.inspection.run_statistics import LeftOutWorker, RunStatistics, des
 from pullpush.inspection.summary import describe_record, summarize_statistics
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.records import Commit, Manifest, Record, RoundTimings, SealedContribution
+from pullpush.protocol.roster import Roster
 
 MARKUP = '<script>alert("x")</script>'
 
@@ -57,13 +58,10 @@ def test_site_that_is_absent_from_most_rounds_degrades_the_run(absent_count, fie
     assert summary["warnings"] + summary["degradations"] == summary[field]
 
 
-def test_filtered_or_revoked_site_is_not_absent():
-    statistics = create_statistics([{0: (1, 1), 1: (1, 0)}] * 4, list("abc"))
-    summary = summarize_statistics(
-        RunStatistics([replace(record, revoked=(2,)) for record in statistics.records], [], list("abc"))
-    )
-    assert summary["absent_rounds"] == {"a": 0, "b": 0, "c": 0}
-    assert summary["revoked"] == [2]
+def test_filtered_site_is_not_absent():
+    summary = summarize_statistics(create_statistics([{0: (1, 1), 1: (1, 0)}] * 4, list("ab")))
+    assert summary["absent_rounds"] == {"a": 0, "b": 0}
+    assert summary["degradations"] == []
 
 
 @pytest.mark.parametrize(("skipped_count", "field"), [(1, "warnings"), (49, "warnings"), (50, "degradations")])
@@ -217,6 +215,22 @@ def test_site_that_is_added_late_and_never_delivers_degrades_the_run(last_worker
         membership = Membership(site_runs=site_runs, quorum=1, replicas=("replica-0",))
         statistics.records[index] = replace(record, membership=membership, revoked=revoked if index == 6 else ())
     assert any("site b was absent" in message for message in summarize_statistics(statistics)[field])
+
+
+@pytest.mark.parametrize(("site_size", "field"), [(1, "warnings"), (2, "degradations")])
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_excluded_site_counts_as_absent_and_degrades_the_run_if_it_has_over_f_workers(site_size, field, is_drained):
+    """WRONG-1303"""
+    rounds = [dict.fromkeys(range(10), (1, 1))] + [dict.fromkeys(range(site_size, 10), (1, 1))] * 3
+    statistics = create_statistics(rounds, ["b"] * site_size + ["a"] * (10 - site_size))
+    statistics.records[0].manifest.settings["algorithm.byzantine_fraction"] = 0.1
+    indices = tuple(range(site_size))
+    roster = Roster(listed_hosts=tuple("0123456789"), drained_indices=indices if is_drained else ())
+    site_runs = ("b", site_size), ("a", 10 - site_size)
+    membership = Membership(site_runs=site_runs, quorum=1, replicas=("replica-0",), roster=roster)
+    changes = {"membership": membership, "revoked": () if is_drained else indices}
+    statistics.records[2:] = [replace(record, **changes) for record in statistics.records[2:]]
+    assert summarize_statistics(statistics)[field] == ["site b was absent from 3 of 4 rounds"]
 
 
 def test_weight_that_is_lost_in_one_tensor_reaches_the_log_the_status_and_the_report(tmp_path):

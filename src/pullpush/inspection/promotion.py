@@ -5,13 +5,12 @@ from collections.abc import Callable, Sequence
 
 from pullpush.client import Client
 from pullpush.config import GateSettings
-from pullpush.errors import ConfigError, RejectedModelError
+from pullpush.errors import ConfigError, RejectedModelError, UnavailableError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.evaluation import Evaluation, decode_evaluations, select_evaluations
 from pullpush.inspection.gate import Verdict, find_ungated_best, get_evaluation_interval, select_model
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.records import Record
-from pullpush.storage.archive import is_replica_directory
 from pullpush.storage.store import Store
 
 _POLL_SECONDS = 0.2
@@ -89,7 +88,16 @@ class Gate:
         evaluation_count, progressed_at, has_reported = 0, time.monotonic(), False
         while True:
             is_running = poll_evaluator()
-            evaluations = self.read_gated_evaluations(has_evaluator=is_running is not None)
+            try:
+                evaluations = self.read_gated_evaluations(has_evaluator=is_running is not None)
+            except UnavailableError:  # An evaluator waits through an outage too.
+                if (
+                    not (evaluation_count or is_running)
+                    or time.monotonic() > progressed_at + self.settings.timeout_seconds
+                ):
+                    raise
+                time.sleep(_POLL_SECONDS)
+                continue
             rounds = [evaluation.round for evaluation in evaluations or []]
             if len(rounds) != evaluation_count:
                 evaluation_count, progressed_at = len(rounds), time.monotonic()
@@ -120,11 +128,10 @@ class Gate:
         if is_incomplete and self._client.config and any(self._client.get_replica_statuses().values()):
             last_round, _ = self.wait_for_verdict(head)
         round_number, verdict = self._select_model(self.read_gated_evaluations(), last_round, use_best=use_best)
-        store = Store(self._files.source)
-        if verdict.state == "passed" and self._files.source.is_dir() and is_replica_directory(store):
+        if verdict.state == "passed" and not self._client.config and not self._files.cluster_file.exists():
             raise ConfigError(
-                f"{store.location} is one replica's directory, which lacks the run's [gate] table; give the run's "
-                f"cluster file, or `--round {round_number}`"
+                f"{Store(self._files.source).location} lacks the run's [gate] table, as one replica's directory and "
+                f"its archive do; give the run's cluster file, or `--round {round_number}`"
             )
         if not verdict.is_accepted:
             best = "" if verdict.best_round is None else f", and `--round {verdict.best_round}` the best round"

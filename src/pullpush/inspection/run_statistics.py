@@ -173,11 +173,10 @@ class RunStatistics:
 
     @cached_property
     def absent_round_counts(self) -> dict[str, int]:
-        """By site: the number of rounds in which the site had active workers, but none in the sealed set."""
+        """By site: the number of rounds in which the site had workers, even drained ones, but none was sealed."""
         counts = dict.fromkeys(self.worker_sites, 0)
         for record, worker_count in zip(self.rounds, self.worker_counts, strict=True):
-            excluded = record.excluded_workers
-            expected = {site for index, site in enumerate(self.worker_sites[:worker_count]) if index not in excluded}
+            expected = set(self.worker_sites[:worker_count])
             for site in expected - {self.worker_sites[contribution.worker] for contribution in record.sealed}:
                 counts[site] += 1
         return counts

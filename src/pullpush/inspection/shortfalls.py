@@ -1,7 +1,7 @@
 """Finds the planned rounds, steps and data that a run left out. journal/run-outcome.md explains the threshold.
 
-Sites that are absent because their workers send invalid contributions cause only a warning, if they have at most f
-workers together. Contributions with under half of `local_steps` on average also cause only a warning.
+Sites that are absent because their workers send invalid contributions, or are revoked or drained, cause only a warning
+if they have at most f workers together. So do contributions with under half of `local_steps` on average.
 """
 
 from dataclasses import dataclass
@@ -30,12 +30,13 @@ class Shortfall:
 
 
 def _find_faulty_sites(statistics: RunStatistics, byzantine_fraction: float) -> set[str]:
-    """Returns the sites whose workers all sent invalid contributions in most rounds, if at most f workers in total."""
+    """Returns the sites whose workers are all excluded or mostly sent invalid contributions, if at most f in total."""
     sites = statistics.worker_sites
     faulty_sites = set(sites)
-    for site, totals in zip(sites, statistics.worker_totals, strict=True):
+    excluded = statistics.records[-1].excluded_workers
+    for index, (site, totals) in enumerate(zip(sites, statistics.worker_totals, strict=True)):
         invalid_count = sum(totals.reasons[reason] for reason in _INVALID_REASONS)
-        if invalid_count <= _MAX_MISSING_FRACTION * totals.round_count:
+        if index not in excluded and invalid_count <= _MAX_MISSING_FRACTION * totals.round_count:
             faulty_sites.discard(site)
     byzantine_count = AlgorithmSettings(byzantine_fraction=byzantine_fraction).get_byzantine_count(len(sites))
     return faulty_sites if sum(site in faulty_sites for site in sites) <= byzantine_count else set()

@@ -5,7 +5,7 @@ import fcntl
 import logging
 import os
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -34,6 +34,8 @@ class ArchiveIndex(Struct, frozen=True, kw_only=True, omit_defaults=True):
     revoked: tuple[Revocation, ...] = ()
     evaluation_count: int | None = None
     """The minimum number of lines in EVALUATIONS_FILE_NAME; None if the run had no evaluator."""
+    evaluation_hashes: tuple[str, ...] = ()
+    """`compute_line_hash` of each of those lines. Releases up to 0.8.0 stored none."""
     cluster_files: tuple[dict[str, str], ...] = ()
     """`compute_table_hashes` of the cluster file, and of its successor while a copy is replacing it."""
 
@@ -100,6 +102,20 @@ def check_archived_evaluations(store: Store) -> None:
                 f"the archive {store.location} is incomplete: {EVALUATIONS_FILE_NAME} is missing, or has fewer than "
                 f"{index.evaluation_count} lines; {_REMEDY}"
             )
+        if has_damaged_lines(index, lines):
+            raise IntegrityError(
+                f"{store.describe_path(store.directory / EVALUATIONS_FILE_NAME)} is damaged; {_REMEDY}"
+            )
+
+
+def compute_line_hash(line: bytes) -> str:
+    """Returns the hash by which the index names a line of EVALUATIONS_FILE_NAME."""
+    return compute_hash(line)[:16]
+
+
+def has_damaged_lines(index: ArchiveIndex, lines: Iterable[bytes]) -> bool:
+    """Returns whether `lines` lack an evaluation that `index` names."""
+    return not set(map(compute_line_hash, lines)).issuperset(index.evaluation_hashes)
 
 
 def compute_table_hashes(cluster_file: Path) -> dict[str, str]:

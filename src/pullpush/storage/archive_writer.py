@@ -30,7 +30,9 @@ from pullpush.storage.archive import (
     EVALUATIONS_FILE_NAME,
     INDEX_FILE_NAME,
     ArchiveIndex,
+    compute_line_hash,
     compute_table_hashes,
+    has_damaged_lines,
     is_replica_directory,
     read_index,
     write_index,
@@ -149,12 +151,13 @@ class ArchiveWriter:
             model_hash=commit.model_hash,
             revoked=revoked,
             evaluation_count=None if content.evaluation_lines is None else len(content.evaluation_lines),
+            evaluation_hashes=tuple(map(compute_line_hash, content.evaluation_lines or ())),
             cluster_files=cluster_files or (previous.cluster_files if previous else ()),
         )
         if destination.is_empty:
             write_index(store, index)
         if content.evaluation_lines is not None:
-            _merge_lines(content.evaluation_lines, store.directory / EVALUATIONS_FILE_NAME)
+            _merge_lines(content.evaluation_lines, store.directory / EVALUATIONS_FILE_NAME, previous)
             store.publish_files()
         if previous:  # It accepts both cluster files. An index that describes none also accepts both.
             added = [hashes for hashes in cluster_files if hashes not in previous.cluster_files]
@@ -311,6 +314,13 @@ def _list_earlier_versions(directory: Path) -> list[Path]:
     return [path for pattern in EARLIER_VERSION_PATTERNS for path in directory.glob(pattern)]
 
 
-def _merge_lines(lines: Sequence[bytes], target: Path) -> None:
-    """Adds the new `lines` to `target`, which may have lines of its own from an evaluator of the archive."""
-    write_durably(target, [line + b"\n" for line in dict.fromkeys([*(read_lines(target) or []), *lines])])
+def _merge_lines(lines: Sequence[bytes], target: Path, index: ArchiveIndex | None) -> None:
+    """Adds the new `lines` to `target`, which may have lines of its own from an evaluator of the archive.
+
+    If a line of `index` is damaged, all lines that it does not name are dropped, since any of them may be that line.
+    """
+    kept = read_lines(target) or []
+    if index and has_damaged_lines(index, kept):
+        hashes = set(index.evaluation_hashes)
+        kept = [line for line in kept if compute_line_hash(line) in hashes]
+    write_durably(target, [line + b"\n" for line in dict.fromkeys([*kept, *lines])])
