@@ -208,6 +208,39 @@ def test_only_aggregator_behind_a_slow_site_link_is_kept_while_its_workers_catch
     assert "aggregator-d1" not in list_slow_names(ONE_PER_SITE, {"d": 1e6}, has_uploads=False)
 
 
+def test_new_connection_to_the_substitute_hides_no_slow_host():
+    """HANG-1300"""
+    transport, connections = create_transport(AGGREGATORS, {"d2": 2e6}), set()
+
+    async def call(witness, route, order, **options):
+        result = await transport.call(witness, route, order)
+        is_new = (witness, order.target) not in connections and witness[-2] != order.target[-2]
+        connections.add((witness, order.target))
+        return ProbeResult(1e6, 1e6, result.peak_upload_rate) if is_new else result
+
+    async def collect_names():
+        return [name async for name, _ in find_slow_servers(SimpleNamespace(call=call), AGGREGATORS, LOAD)]
+
+    assert asyncio.run(collect_names()) == ["aggregator-d2"]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"), [([None], True), ([1, None, 1, None], True), (itertools.repeat(None), False)]
+)
+def test_slow_host_is_found_although_some_of_its_probes_fail(pattern, expected):
+    """HANG-1300. A host whose probes all fail may only be cut from the witness."""
+    factors = iter(pattern)
+
+    def get_factor(target):
+        if target == "aggregator-d2" and next(factors, 1) is None:
+            raise UnavailableError(target)
+        return 1
+
+    assert list_slow_names(TWO_PER_SITE, {"d2": 1e6}, get_factor=get_factor) == (
+        {"aggregator-d2"} if expected else set()
+    )
+
+
 def test_slow_link_that_does_not_delay_a_round_is_ignored():
     assert list_slow_names(TWO_PER_SITE, {"d2": 1e6}, Load(byte_count=100_000, round_seconds=1)) == set()
     assert list_slow_names(TWO_PER_SITE, {"d2": 10e6}, Load(LOAD.byte_count, round_seconds=600)) == set()

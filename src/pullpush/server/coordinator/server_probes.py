@@ -33,6 +33,9 @@ REPEAT_COUNT = 6
 """A disturbed pair of probes is repeated this often, over one and a half times the workers' training time."""
 MAX_REPEAT_PAUSE_SECONDS = 4.0
 """Other suspects wait for the repetitions."""
+MAX_FAILURE_COUNT = 2
+"""A comparison continues after this many failed probes, since a saturated link often exceeds a request's timeout."""
+_FAILED_PROBE_RATE = 1.0
 
 
 async def _probe_server(
@@ -51,9 +54,18 @@ class _PairProber:
 
     def __init__(self, transport: Transport, suspect: ServerSpec, comparison: Comparison, load: Load) -> None:
         self.probe_suspect = partial(_probe_server, transport, comparison.witness, suspect, load)
-        self._probe_substitute = partial(_probe_server, transport, *comparison, load)
+        self._send_probe = partial(_probe_server, transport, *comparison, load)
         self._load = load
         self._repeat_count = 0
+        self._is_connected = False
+
+    async def _probe_substitute(self) -> ProbeResult | None:
+        """Discards the first probe, which between sites mostly measures the handshakes and TCP's slow start."""
+        if not self._is_connected:
+            self._is_connected = True
+            if not await self._send_probe():
+                return None
+        return await self._send_probe()
 
     async def complete_pair(
         self, own: ProbeResult | None, factor: float = SLOW_FACTOR
@@ -74,12 +86,13 @@ class _PairProber:
 
 
 async def _measure_rates(transport: Transport, servers: Sequence[ServerSpec], load: Load) -> dict[ServerSpec, float]:
-    """Probes all `servers` at once, inside their sites if possible. A rate is low if either end is slow."""
+    """Probes all `servers` at once, inside their sites if possible. A rate is low if either end is slow or fails."""
     results = await gather_all(
         _probe_server(transport, select_witness(target, [*servers[index:], *servers[:index]]), target, load)
         for index, target in enumerate(servers)
     )
-    return {server: result.rate for server, result in zip(servers, results, strict=True) if result}
+    pairs = zip(servers, results, strict=True)
+    return {server: result.rate if result else _FAILED_PROBE_RATE for server, result in pairs}
 
 
 async def _compare_server(
@@ -90,9 +103,14 @@ async def _compare_server(
         return None
     prober, substitute = _PairProber(transport, suspect, comparison, load), comparison.substitute
     is_borrowing = suspect.role == "aggregator" and substitute.site != suspect.site
-    own_results, other_results = [], []
-    for count in range(1, UNCLEAR_CONFIRMATION_COUNT + 1):
-        if not (pair := await prober.complete_pair(await prober.probe_suspect())):
+    own_results: list[ProbeResult] = []
+    other_results = []
+    failure_count = 0
+    while len(own_results) < UNCLEAR_CONFIRMATION_COUNT and failure_count <= MAX_FAILURE_COUNT:
+        if not (first := await prober.probe_suspect()):
+            failure_count += 1
+            continue
+        if not (pair := await prober.complete_pair(first)):
             return None
         own, other = pair
         own_results.append(own)
@@ -104,6 +122,7 @@ async def _compare_server(
             return None
         if is_borrowing and not is_host_bottleneck(finding, own.peak_upload_rate, load):
             return None
+        count = len(own_results)
         is_clear = count >= CONFIRMATION_COUNT and CLEAR_FACTOR * best_rate < worst_rate
         if (is_clear or count == UNCLEAR_CONFIRMATION_COUNT) and is_witness_faster(own_results, other_results):
             return finding
