@@ -210,7 +210,7 @@ def test_only_aggregator_behind_a_slow_site_link_is_kept_while_its_workers_catch
 
 def test_new_connection_to_the_substitute_hides_no_slow_host():
     """HANG-1300"""
-    transport, connections = create_transport(AGGREGATORS, {"d2": 2e6}), set()
+    transport, connections = create_transport(AGGREGATORS, {"d1": 2e6}), set()
 
     async def call(witness, route, order, **options):
         result = await transport.call(witness, route, order)
@@ -221,7 +221,7 @@ def test_new_connection_to_the_substitute_hides_no_slow_host():
     async def collect_names():
         return [name async for name, _ in find_slow_servers(SimpleNamespace(call=call), AGGREGATORS, LOAD)]
 
-    assert asyncio.run(collect_names()) == ["aggregator-d2"]
+    assert asyncio.run(collect_names()) == ["aggregator-d1"]
 
 
 @pytest.mark.parametrize(
