@@ -25,9 +25,19 @@ The check takes 15 ms in `Worker()` (measured on one machine).
 
 A `MultiplicativeLR`, a recursive `get_lr` and a class with its own `step` were unchecked. The worker now steps a copy through 100,000 positions or two run lengths, and judges those values by the same limits. That takes up to about a second for each check, and only such schedulers pay it.
 
-A script's `step` can do anything ([WRONG-1155](wrong-1155-preview-has-side-effects.md)). It is therefore simulated only if its attributes are plain data, and its code reaches nothing but constants and mathematical libraries.
-Stepping it in a forked process was rejected: shared memory, as of a flag for loader processes, and written files would still change.
+A script's `step` can do anything ([WRONG-1155](wrong-1155-preview-has-side-effects.md)).
 
-**What stays open.** A `step` or a recursive formula that can reach anything else, such as a logger or a dataset, stays unchecked. So does a decay that ends beyond half of the simulated positions.
+| Option | Verdict |
+|---|---|
+| Step it in a forked process | Shared memory, as of a flag for loader processes, and written files would still change. |
+| Step it only if its code reaches nothing but constants and mathematical libraries | Built first. One logger or dataset left it unchecked. |
+| Refuse such a `step` | It ends scripts that are right. |
+| Step only the base class of torch | That guesses that the subclass changes no rate. |
+| **Step a copy whose code sees stand-ins** | Chosen. |
 
-Tests: `test_schedule_is_judged_by_its_values` and the tests after it in tests/pytorch/test_schedule_fit.py, with that gap as an expected failure, and `test_stated_unit_overrides_t_in_epochs` in tests/frameworks/test_timm.py.
+`scheduler_isolation.py` copies the scheduler's classes and functions with their variables. Any other object becomes a stand-in, which copies an attribute when it is read, and keeps what is assigned. So a setting has its true value, and the script's own helpers run.
+A call into a library with state is skipped. Using its result raises, which ends the simulation, so no rate comes from an invented value. The earlier test had also let a `step` call the real optimizer's, or `torch.save`.
+
+**Limits.** A rate that a skipped call computes or assigns, as from SciPy or a file, stays unchecked. So does a decay that ends beyond half of the simulated positions.
+
+Tests: `test_schedule_is_judged_by_its_values` and the tests after it in tests/pytorch/test_schedule_fit.py, and `test_stated_unit_overrides_t_in_epochs` in tests/frameworks/test_timm.py.

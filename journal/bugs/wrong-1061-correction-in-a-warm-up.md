@@ -22,9 +22,9 @@ The factor depends only on the round, so a replay computes the same bits. The lo
 
 After its first round's steps, each process steps the scheduler through the rest of the run: 0.5 s for 100,000 steps (measured on one machine), and one step a round for a scheduler that counts rounds. No step costs more.
 
-## What stays open
+## Limits
 
-A scheduler with its own `step` is now previewed too, if that method [can reach nothing but the scheduler](wrong-1058-schedule-length-and-unit.md#schedulers-that-cannot-be-sampled). Any other has no floor, which is an expected failure.
-An `ArrayWorker` has no schedule, so its caller must pass such a floor itself.
+A scheduler with its own `step` is previewed on [an isolated copy](wrong-1058-schedule-length-and-unit.md#schedulers-that-cannot-be-sampled). If that fails at some round, the rounds from there on are previewed when they begin. Otherwise a replay that starts there would have another floor than the worker.
+An `ArrayWorker` has no schedule, so its caller must pass such a floor itself; that is an expected failure. It learns a round's rate only after the caller has applied the correction, so it cannot limit or refuse that round.
 
 Tests: tests/pytorch/test_rising_rate.py.

@@ -11,4 +11,4 @@ A scheduler's own `step` also turned the augmentation off from epoch 10, and it 
 | Preview only while the rate rises | The result would depend on the process's first round, so a replay would differ. |
 
 The first decision was to keep the preview and state a rule in the manual. But that script was right in release 0.5.0, and a rule is no fix, so the second option was built.
-A warm-up class with its own `step` therefore keeps WRONG-1061, as in that release; it also needs a loop that clamps weights. `tests/pytorch/test_rising_rate.py` has the test, and that remainder's expected failure.
+Such a class was later previewed on [a copy whose code sees stand-ins](wrong-1058-schedule-length-and-unit.md#schedulers-that-cannot-be-sampled). `tests/pytorch/test_rising_rate.py` has the tests.

@@ -1,14 +1,18 @@
 """WRONG-1061: the drift correction of a round at a very low rate stays bounded when the rate rises."""
 
+import logging
 import threading
+import types
 
 import pytest
 import torch
 from torch import nn
 from torch.optim import lr_scheduler as schedulers
 
+from harness.clusters import start_array_cluster
 from harness.torch_training import start_cluster
-from pullpush import Worker
+from pullpush import ArrayWorker, Worker
+from pullpush.config import RunSettings
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.schedule import Schedule
 from pullpush.worker.torch.scheduler_parts import create_factor_function
@@ -33,6 +37,19 @@ def test_clamp_during_a_warm_up_does_not_enlarge_the_weights(tmp_path, unit):
             optimizer.step()
             model.weight.data.clamp_(min=0)
     assert model.weight.max() < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1061: an ArrayWorker does not know later rates")
+def test_clamp_during_a_warm_up_does_not_enlarge_the_correction_of_an_array_worker(tmp_path):
+    tensors = {"weight": torch.linspace(-1, 1, 256).numpy()}
+    with (
+        start_array_cluster(tmp_path, tensors, RunSettings(rounds=2, local_steps=1)) as cluster,
+        ArrayWorker(tensors, cluster.config.path, index=0) as worker,
+    ):
+        worker.begin_round()
+        worker.parameters.clip(min=0, out=worker.parameters)
+        worker.finish_round(1, 1e-6)
+        assert 0.1 * abs(worker.correction).max() < 1
 
 
 def test_rate_ratios_do_not_depend_on_the_first_round_and_leave_the_schedule_unchanged():
@@ -119,10 +136,62 @@ def test_preview_changes_no_class_attribute_or_variable():
     assert AugmentationSettings.is_enabled and last_position == 0
 
 
-OTHER_EFFECTS = pytest.mark.xfail(strict=True, reason="WRONG-1061: a step with other effects is not previewed")
+def test_preview_runs_the_scripts_helpers_and_skips_its_loggers_and_files(tmp_path, caplog):
+    """WRONG-1061"""
+    dataset, path = types.SimpleNamespace(is_augmenting=True), tmp_path / "rates"
+
+    class Settings:
+        def __init__(self):
+            self.warm_up_count, self.lock, self.call_count = 1, threading.Lock(), 0
+
+        @property
+        def floor(self):
+            return 1e-5
+
+        def get_rate(self, position):
+            self.call_count += 1
+            return 1.0 if position >= self.warm_up_count else self.floor
+
+    class WarmUp(schedulers.LRScheduler):
+        def step(self):
+            import numpy
+
+            self.last_epoch += 1
+            self.optimizer.param_groups[0]["lr"] = float(numpy.abs(settings.get_rate(self.last_epoch)))
+            if self.last_epoch > 0:
+                dataset.is_augmenting = False
+                self.optimizer.step()
+                logging.getLogger("script").warning("position %d", self.last_epoch)
+                path.write_text("")
+                torch.save({}, str(path))
+                with open(str(path), "w") as file:
+                    file.write("")
+
+    settings, weight = Settings(), torch.zeros(1)
+    weight.grad = torch.ones(1)
+    schedule = Schedule(optimizer := torch.optim.SGD([weight], 1.0), WarmUp(optimizer), "round", 6, 5)
+    schedule.begin_round(0)
+    call_count = settings.call_count
+    assert schedule.get_rate_ratios(0.9) == [pytest.approx(1e5)]
+    assert dataset.is_augmenting and call_count == settings.call_count < 9
+    assert not (weight.any() or path.exists() or caplog.records)
 
 
-@pytest.mark.parametrize("log", [None, pytest.param([], marks=OTHER_EFFECTS)], ids=["isolated", "with other effects"])
+def test_ratios_after_a_position_that_cannot_be_previewed_do_not_depend_on_the_first_round(tmp_path):
+    class Cycle(schedulers.LRScheduler):
+        def step(self):
+            self.last_epoch += 1
+            is_low = self.last_epoch == 3 or (self.last_epoch == 1 and tmp_path.exists())
+            self.optimizer.param_groups[0]["lr"] = 1e-5 if is_low else 1.0
+
+    def read_ratios(first_round):
+        schedule = Schedule(optimizer := torch.optim.SGD([torch.zeros(1)], 1.0), Cycle(optimizer), "round", 6, 5)
+        return [schedule.begin_round(number) or schedule.get_rate_ratios(0.9) for number in range(first_round, 6)]
+
+    assert read_ratios(0)[1:] == read_ratios(1) and read_ratios(3)[0] == [pytest.approx(1e5)]
+
+
+@pytest.mark.parametrize("log", [None, []], ids=["isolated", "with other effects"])
 def test_rise_of_a_scheduler_with_its_own_step_is_known(log, capsys):
     """WRONG-1061"""
 
@@ -136,7 +205,7 @@ def test_rise_of_a_scheduler_with_its_own_step_is_known(log, capsys):
     schedule = Schedule(optimizer, WarmUp(optimizer, 1e-5, total_iters=1), "round", 6, 5)
     schedule.begin_round(0)
     assert schedule.get_rate_ratios(0.9) == [pytest.approx(1e5)]
-    assert optimizer.param_groups[0]["lr"] == 1e-5 and not capsys.readouterr().out
+    assert optimizer.param_groups[0]["lr"] == 1e-5 and not capsys.readouterr().out and not log
 
 
 class IteratorSchedule(schedulers.LRScheduler):

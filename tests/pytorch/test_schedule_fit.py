@@ -166,20 +166,20 @@ class OwnStepScheduler(schedulers.LRScheduler):
 
     def step(self):
         self.last_epoch += 1
+        if self.dataset is not None:
+            self.dataset.position = self.last_epoch
         for group in self.optimizer.param_groups:
             group["lr"] = group["initial_lr"] * (1 + math.cos(math.pi * self.last_epoch / self.length)) / 2
 
 
-OTHER_EFFECTS = pytest.mark.xfail(strict=True, reason="WRONG-1058: a step that may have other effects is not simulated")
-
-
-@pytest.mark.parametrize("dataset", [None, pytest.param(torch.utils.data.Dataset(), marks=OTHER_EFFECTS)])
+@pytest.mark.parametrize("dataset", [None, torch.utils.data.Dataset()])
 def test_scheduler_with_its_own_step_is_judged_by_its_values(dataset):
     """WRONG-1058"""
     optimizer = create_optimizer()
     rate, scheduler = optimizer.param_groups[0]["lr"], OwnStepScheduler(optimizer, 20, dataset)
     assert select_unit(scheduler, "round", RunLength(20, 50)) == "round"
     assert scheduler.last_epoch == 0 and optimizer.param_groups[0]["lr"] == rate
+    assert dataset is None or dataset.position == 0
     with pytest.raises(ConfigError, match=r"decay ends at about 3[12]"):
         select_unit(OwnStepScheduler(optimizer, 320, dataset), "round", RunLength(20, 50))
 

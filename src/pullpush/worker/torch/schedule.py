@@ -31,11 +31,12 @@ from pullpush.worker.torch.schedule_digest import (
     hash_texts,
 )
 from pullpush.worker.torch.schedule_fit import MIN_RATE
+from pullpush.worker.torch.scheduler_isolation import isolate_scheduler
 from pullpush.worker.torch.scheduler_parts import (
-    can_preview,
     compute_first_rates,
     copy_state,
     get_position,
+    has_custom_steps,
     list_parts,
     preserve_attributes,
     read_counters,
@@ -156,13 +157,11 @@ class Schedule:
         """Call after a round's steps. Returns each group's ratio of the highest later rate to this round's, or [].
 
         Rates are means over a round, and each further round multiplies a later rate by `decay`. The first call steps
-        the scheduler through the rest of the run, unless a `step` of the script's could change anything else.
+        the scheduler through the rest of the run, or an isolated copy if it has a `step` of the script's.
         """
         if not (self._scheduler and self._unit):
             return []
         if len(self._rate_ratios.get(self._schedule_round, ())) != len(self._optimizer.param_groups):
-            if not can_preview(self._scheduler):
-                return []
             rates = self._preview_rates(self._scheduler)
             later_peaks = np.zeros(rates.shape[1])
             for index, own in reversed(list(enumerate(rates, self._schedule_round))):
@@ -397,21 +396,29 @@ class Schedule:
         return result
 
     def _preview_rates(self, scheduler: LRScheduler) -> Array:
-        """Returns the mean rate by [round, group] from the current round on; 0 from where the scheduler fails."""
+        """Returns the mean rate by [round, group] from the current round on, until the scheduler fails.
+
+        The rounds from there on get a preview of their own, as they do in a process that starts there.
+        """
         rounds = range(self._schedule_round, max(self._length.rounds, self._schedule_round + 1))
         means = np.zeros((len(rounds), len(self._optimizer.param_groups)))
         round_length = self._length.local_steps if self._unit == "step" else 1
+        count = 1
         with self._undo_changes(scheduler):
             self._repeat_round(scheduler)
+            step = self._scheduler_class.step
+            if has_custom_steps(scheduler):
+                scheduler = isolate_scheduler(scheduler)
+                step = type(scheduler).step
             for index, schedule_round in enumerate(rounds):
                 first, rates = self._length.locate(schedule_round, self._unit), []
                 for position in range(first, first + round_length):
                     for _ in range(self._position, position):
-                        self._scheduler_class.step(scheduler)
+                        step(scheduler)
                     self._position = position
-                    rates.append(read_rates(self._optimizer))
-                means[index] = np.mean(rates, axis=0)
-        return np.nan_to_num(means, posinf=0)
+                    rates.append(read_rates(scheduler.optimizer))
+                means[index], count = np.mean(rates, axis=0), index + 1
+        return np.nan_to_num(means[:count], posinf=0)
 
     @contextlib.contextmanager
     def _undo_changes(self, scheduler: LRScheduler) -> Iterator[None]:

@@ -18,7 +18,7 @@ from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, Se
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.group_options import assign_rates, read_rates
-from pullpush.worker.torch.scheduler_isolation import is_isolated
+from pullpush.worker.torch.scheduler_isolation import isolate_scheduler
 
 
 def read_counters(scheduler: LRScheduler) -> set[tuple[int, str, float]]:
@@ -192,20 +192,20 @@ def create_factor_function(scheduler: LRScheduler) -> Callable[..., float] | Non
     return None
 
 
-def can_preview(scheduler: LRScheduler) -> bool:
-    """Returns whether stepping the scheduler has no effect beyond its state and its optimizer's options."""
-    return not any(map(_has_custom_step, list_parts(scheduler))) or is_isolated(scheduler)
+def has_custom_steps(scheduler: LRScheduler) -> bool:
+    """Returns whether any part has a `step` of the script's, which may have effects beyond the rates."""
+    return any(map(_has_custom_step, list_parts(scheduler)))
 
 
 def simulate_factors(scheduler: LRScheduler, count: int) -> list[float]:
     """Returns the largest rate at each of the first `count` positions, relative to the peak, from stepping a copy.
 
-    The list ends where `step` raises. It is empty if the scheduler has begun, or if it is not isolated.
+    The list ends where `step` raises. It is empty if the scheduler has begun.
     """
     rates: list[float] = []
-    if get_position(scheduler) == 0 and is_isolated(scheduler):
+    if get_position(scheduler) == 0:
         with suppress_output(scheduler), contextlib.suppress(Exception):
-            duplicate = _copy_scheduler(scheduler)
+            duplicate = isolate_scheduler(scheduler)
             while len(rates) < count:
                 rates.append(max(read_rates(duplicate.optimizer)))
                 duplicate.step()
@@ -216,8 +216,7 @@ def simulate_factors(scheduler: LRScheduler, count: int) -> list[float]:
 @contextlib.contextmanager
 def suppress_output(scheduler: LRScheduler) -> Iterator[None]:
     """Discards warnings, and what a `step` of the script's prints at positions that the run has not reached."""
-    has_custom_step = any(map(_has_custom_step, list_parts(scheduler)))
-    redirection = contextlib.redirect_stdout(io.StringIO()) if has_custom_step else contextlib.nullcontext()
+    redirection = contextlib.redirect_stdout(io.StringIO()) if has_custom_steps(scheduler) else contextlib.nullcontext()
     with warnings.catch_warnings(action="ignore"), redirection:
         yield
 

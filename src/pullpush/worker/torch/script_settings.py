@@ -7,7 +7,7 @@ import math
 import sys
 import sysconfig
 from collections.abc import Iterable, Iterator
-from types import FrameType, ModuleType, NoneType, SimpleNamespace
+from types import CodeType, FrameType, ModuleType, NoneType, SimpleNamespace
 from typing import Any, Literal, NamedTuple
 
 from torch import nn
@@ -48,12 +48,16 @@ class Setting(NamedTuple):
             setattr(self.owner, self.key, value)
 
 
+def is_script_code(code: CodeType) -> bool:
+    """Returns whether `code` is from a file outside Python's library and the installed packages."""
+    return not code.co_filename.startswith(_LIBRARY_PATHS)
+
+
 def list_script_frames() -> list[FrameType]:
     """Returns the calling frames that belong to no installed library."""
     frames, frame = [], inspect.currentframe()
     while frame:
-        is_own = str(frame.f_globals.get("__name__")).partition(".")[0] == _PACKAGE
-        if not (is_own or frame.f_code.co_filename.startswith(_LIBRARY_PATHS)):
+        if is_script_code(frame.f_code) and str(frame.f_globals.get("__name__")).partition(".")[0] != _PACKAGE:
             frames.append(frame)
         frame = frame.f_back
     return frames
