@@ -17,7 +17,11 @@ Once the self-test crossed the end of a shard, it would have refused such a scri
 The graphs from before the first round are discarded, since a replay may skip the code that made them.
 
 A script's own `dynamic=True` stays, because it is the remedy for many shapes. Inductor tunes such a graph to the first shape that it sees, so it can still depend on the process's history.
-For the model above, gradients at a batch size of 48 were equal after a first batch of 48, 17 and 4 (one CPU thread, separate caches). CUDA was not tested.
+For the model above, gradients at a batch size of 48 were equal after a first batch of 48, 17 and 4 (one CPU thread, separate caches). With two threads and a root-mean-square loss, they differed after a first batch of 5 and of 200: the first shape decides whether a sum runs in parallel.
+That decision now assumes a size of 64 for each dynamic dimension, and those gradients are equal. Resetting the compiler in each round would not do, since its cache on disk has no key for the first shape. Ignoring `dynamic=True` would be exact, but compiles hundreds of graphs for sequences of many lengths.
+By reading, the first shape still selects the vector width for bfloat16, and the kernels on CUDA. Neither was tested.
+
+The C++ compiler is not compared at joining, because a worker does not know before its first step whether it will compile, and most never do. GCC 12.2 and GCC 14 gave the same gradients for a model with a convolution, BatchNorm, GELU and LayerNorm. Inductor writes its own vector code, and turns off contraction and unsafe arithmetic. Clang was not tested.
 
 Static graphs made another lead real: a shard's last batch needs a graph that the auditor's self-test never compiled, and the control run does not need it, so the timeout would be charged to the worker. The replay now marks each compilation with a file, and that time does not count.
 

@@ -4,6 +4,7 @@ import asyncio
 import os
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
@@ -25,7 +26,7 @@ from pullpush.launcher.deploy.worker_watch import WorkerWatch
 from pullpush.worker import environment
 from pullpush.worker.audit.link import describe_difference
 from pullpush.worker.torch import gradient_scalers
-from pullpush.worker.torch.determinism import describe_environment
+from pullpush.worker.torch.determinism import describe_environment, enable_determinism
 
 
 @pytest.mark.parametrize("worker_count", [2, 5])
@@ -123,6 +124,30 @@ def train_compiled(batch_sizes, index):
 def test_compiled_graph_does_not_depend_on_earlier_batches(tmp_path, batch_sizes):
     """WRONG-1034. The recording starts with the last two batches, and the replays have only full ones."""
     check_replay(create_config(tmp_path), partial(train_compiled, batch_sizes))
+
+
+def compare_dynamic_kernels(_):
+    from torch._inductor.utils import get_code
+
+    def count_parallel_loops(row_count):
+        function = torch.compile(lambda rows: rows.square().sum(), dynamic=True)
+        return "".join(get_code(function, torch.ones(row_count, 16))).count("omp parallel")
+
+    torch.set_num_threads(2)
+    torch._inductor.config.fx_graph_cache = torch._inductor.config.cpp.vec_isa_ok = False  # No compiler has to run.
+    enable_determinism()
+    torch.compile(torch.neg, backend="eager")(torch.ones(1))  # `get_code` clears the callbacks of a first compilation.
+    assert count_parallel_loops(5) == count_parallel_loops(200) > 0
+
+
+def test_dynamic_graph_divides_its_sums_among_threads_regardless_of_its_first_batch(tmp_path):
+    """WRONG-1034"""
+    variables = {environment.WORKER_INDEX_VARIABLE: "0", "TORCHINDUCTOR_CACHE_DIR": str(tmp_path)}
+    with ForkServer(compare_dynamic_kernels) as server:
+        process = asyncio.run(server.start_script(variables, tmp_path / "log", is_fresh=False))
+        while process.poll() is None:
+            time.sleep(0.05)
+    assert process.poll() == 0, (tmp_path / "log").read_text()
 
 
 def test_compilation_does_not_count_toward_the_timeout_of_a_replay(tmp_path):

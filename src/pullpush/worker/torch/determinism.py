@@ -13,6 +13,7 @@ from typing import Any
 import torch
 from numba.core.registry import cpu_target
 from torch import nn
+from torch._dynamo.callback import callback_handler
 from torch.utils.data import DataLoader
 
 from pullpush.files import compute_hash
@@ -45,6 +46,9 @@ _CUDA_VARIABLES = (
     *("TORCH_BLAS_PREFER_CUBLASLT", "TORCH_CUDNN_USE_HEURISTIC_MODE_B", "TORCH_CUDNN_V8_API_DISABLED"),
 )
 
+_ASSUMED_SIZE = 64
+"""The value of each dynamic dimension when Inductor decides which loops run in parallel."""
+
 _create_loader_iterator = DataLoader._get_iterator
 _iterator_counters: dict[int, Iterator[int]] = {}
 """Counts this round's iterators for each state of torch's global generator, which its next number identifies."""
@@ -62,6 +66,28 @@ def _create_iterator_without_draws(loader: DataLoader[Any]) -> Any:
 def _discard_compiled_graphs() -> None:
     """Discards, once, the graphs of the code before the loop, some of which a replay may skip."""
     torch.compiler.reset()
+    callback_handler.register_start_callback(lambda *_: _pin_parallel_loops())  # Importing Inductor takes seconds.
+
+
+@functools.cache
+def _pin_parallel_loops() -> None:
+    """Makes Inductor divide the sums of a graph with dynamic shapes among threads regardless of its first inputs."""
+    from torch._inductor.codegen.cpp import CppKernel
+
+    decide_depth: Any = CppKernel.decide_parallel_depth
+
+    def decide_with_fixed_sizes(kernel: Any, *arguments: Any) -> Any:
+        sizes = kernel.call_ranges
+        kernel.call_ranges = [
+            size if isinstance(size, int) else size.subs(dict.fromkeys(size.free_symbols, _ASSUMED_SIZE))
+            for size in sizes
+        ]
+        try:
+            return decide_depth(kernel, *arguments)
+        finally:
+            kernel.call_ranges = sizes
+
+    CppKernel.decide_parallel_depth = decide_with_fixed_sizes  # type: ignore[method-assign]
 
 
 def _pin_compiled_graphs() -> None:
