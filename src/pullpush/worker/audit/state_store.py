@@ -134,6 +134,7 @@ class StateStore:
 
     def remove_files(self) -> None:
         """Deletes all states."""
+        self._unwritten = {}
         shutil.rmtree(self._directory.parent, ignore_errors=True)
 
     def _recycle_file(self, path: Path) -> None:
