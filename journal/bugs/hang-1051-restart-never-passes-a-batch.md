@@ -16,4 +16,7 @@ After two failures at the same position, the worker logs a warning, and its next
 
 A bad sample thus costs two restarts in each pass, and the round's earlier batches are not trained on. Two cases remain: a stream loads the sample again while it skips to its position, and an audited worker may not skip, since its auditor has no record.
 
+I tried reading a stream on after its exception. Of 8 samples with a bad fourth, a generator then gave 3 and ended, with and without a loader process; only after an error in `collate_fn` did the other 7 arrive. Skipping would thus silently cut most streams at that sample, so the worker still fails, as plain PyTorch does.
+An audited worker could skip a batch that fails twice in both processes, but an outage of its file server would then convict it.
+
 Test: `test_restart_continues_after_a_batch_that_has_failed_twice` in tests/pytorch/test_loop_record.py.

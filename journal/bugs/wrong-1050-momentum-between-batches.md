@@ -43,6 +43,17 @@ After a batch with another number of calls, it watches until that number occurs 
 
 With 53 layers, a watched batch costs 0.6 ms and three waits for the device per layer, and any other 2 µs (CPU time, measured on one machine). tests/pytorch/test_batch_norm_restoration.py shows it.
 
-## What stays open
+## A compiled pass
 
-A compiled call runs no Python and sets no marker, so its restoration is still missed. That is the expected failure `test_compiled_pass_after_which_the_loop_restores_the_buffers_is_not_measured`.
+A compiled call runs no Python and sets no marker.
+
+| Option | Verdict |
+|---|---|
+| Set the marker inside the graph | Every step would write the variance, which an earlier call in evaluation mode has saved for its backward pass. |
+| Run the watched batch uncompiled | It needs more device memory than the script does. |
+| Refuse any write to the buffers | It also refuses a loop that only swaps in an average for an evaluation. |
+| **Refuse if `num_batches_tracked` has gained less than the measured calls** | Chosen. That is exact, and covers `load_state_dict` and loops over all buffers. |
+
+It cannot be followed, because the counter does not say which call was undone. The test runs after a round's first batch, and waits for the device once if that batch had a compiled call.
+
+**What stays open.** A loop that restores only the mean and the variance, or not in a round's first batch, is still missed. That is the expected failure of `test_compiled_pass_after_which_the_loop_restores_the_buffers_is_refused`.

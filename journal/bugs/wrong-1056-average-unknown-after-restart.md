@@ -45,8 +45,9 @@ While a copy is undecided, a process's first round waits for the device about lo
 
 The search first stopped four attributes or items beyond the script's variables. Its limit of 20,000 objects already bounds the time, so it now goes to a depth of 64. With a BERT, its average and a Lightning trainer, that lists 991 objects in place of 566, and a search takes 0.64 to 1.12 s against 0.54 to 0.73 s (CPU time, measured on one loaded machine).
 
-A plain copy still has no key if it is beyond the 64th item of a container, the 20,000th object or the 16th average. It is then known only from its first update.
+A copy beyond the 64th item of a container or the 20,000th object has no name. Listing all items would read each dataset that a variable holds. But the heap's search finds the copy anyway, so one that is the only unnamed copy of its source now gets a key from that source alone.
+With two such copies, or beyond the 16th average, a copy is still known only from its first update.
 
 ## Tests
 
-tests/pytorch/test_average_recognition.py, above all `test_new_process_knows_the_averages_from_the_run`. `test_module_average_at_the_end_of_a_long_list_has_a_key` is the expected failure.
+tests/pytorch/test_average_recognition.py, above all `test_new_process_knows_the_averages_from_the_run`. `test_module_average_at_the_end_of_a_long_list_has_a_key` has the expected failure.

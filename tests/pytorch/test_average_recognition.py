@@ -264,11 +264,16 @@ def test_module_average_that_is_deep_within_other_objects_has_a_key():
     assert averages.list_keys()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1056: only a container's first items are named")
-def test_module_average_at_the_end_of_a_long_list_has_a_key():
+TWO_COPIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1056: neither copy has a name")
+
+
+@pytest.mark.parametrize("copy_count", [1, pytest.param(2, marks=TWO_COPIES)])
+def test_module_average_at_the_end_of_a_long_list_has_a_key(copy_count):
+    """WRONG-1056"""
+    gc.collect()
     model = create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.02)
-    items = [*[None] * 64, copy.deepcopy(model)]
+    items = [*[None] * 64, *(copy.deepcopy(model) for _ in range(copy_count))]
 
     def train_batch():
         take_step(model, optimizer)

@@ -7,6 +7,7 @@ import pytest
 import torch
 from torch import nn
 
+from pullpush import ConfigError
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from tests.pytorch.batch_norm_rounds import create_round, run_round
 
@@ -57,9 +58,20 @@ def test_second_pass_without_a_restoration_is_measured():
     assert measure_mean(contextlib.nullcontext) > 0.4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1050: a compiled call sets no marker")
-def test_compiled_pass_after_which_the_loop_restores_the_buffers_is_not_measured():
-    def compile_layer(layer):
-        return torch.compile(lambda inputs: layer(inputs), backend="eager")
+def compile_layer(layer):
+    return torch.compile(lambda inputs: layer(inputs), backend="eager")
 
-    assert measure_mean(restore_state_dict, wrap=compile_layer).abs() < 0.05
+
+NO_COUNTER = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="WRONG-1050: the counter is not restored"
+)
+
+
+@pytest.mark.parametrize("restore_buffers", [restore_state_dict, pytest.param(restore_data, marks=NO_COUNTER)])
+def test_compiled_pass_after_which_the_loop_restores_the_buffers_is_refused(restore_buffers):
+    with pytest.raises(ConfigError, match="restored the buffers of a compiled BatchNorm layer"):
+        measure_mean(restore_buffers, wrap=compile_layer)
+
+
+def test_second_compiled_pass_without_a_restoration_is_measured():
+    assert measure_mean(contextlib.nullcontext, wrap=compile_layer) > 0.4

@@ -1,16 +1,21 @@
 """Drops the calls after which the loop restores a layer's buffers.
 
 A redirected call writes no buffer, so restoring one would change nothing. In a watched batch, each call therefore
-raises one variance by its last bit. See journal/bugs/wrong-1050-momentum-between-batches.md.
+raises one variance by its last bit. A compiled call cannot, so its restoration is refused if the layer's counter shows
+it. See journal/bugs/wrong-1050-momentum-between-batches.md.
 """
 
+import inspect
 from collections.abc import Sequence
 from typing import Any
 
 import torch
 from torch import Tensor
+from torch.nn.modules.batchnorm import _BatchNorm
 
+from pullpush.errors import ConfigError
 from pullpush.worker.torch.normalizer import Normalizer
+from pullpush.worker_status import record_error
 
 
 class RestorationWatcher:
@@ -26,9 +31,20 @@ class RestorationWatcher:
         self._checked_counts = {0, 1}
         self._unchecked_counts: set[int] = set()
         self._set_watching(True)
+        # A subclass's own `forward` need not count its calls.
+        self._counted_layers = [
+            (module, normalizer)
+            for module, normalizer in zip(modules, normalizers, strict=True)
+            if inspect.getattr_static(type(module), "forward") is _BatchNorm.forward
+            and module.num_batches_tracked is not None
+        ]
+        self._first_counts = self._read_counters()
+        self._count_versions = [normalizer.batch_count._version for _, normalizer in self._counted_layers]
 
     def finish_batch(self) -> None:
         """Call after each batch, before its moments are taken from the normalizers."""
+        if self._counted_layers:
+            self._check_compiled_calls()
         call_count = max([normalizer.eager_batch_count for normalizer in self._normalizers])
         if self._is_watching:
             self._has_restoration |= sum(layer.finish_batch() for layer in self._layers) > 0
@@ -37,6 +53,25 @@ class RestorationWatcher:
         elif call_count not in self._checked_counts:
             self._unchecked_counts.add(call_count)
             self._set_watching(True)
+
+    def _read_counters(self) -> Tensor:
+        counters = [module._buffers["num_batches_tracked"] for module, _ in self._counted_layers]
+        return torch.stack([counter.to(counters[0].device) for counter in counters]) if counters else torch.empty(0)
+
+    def _check_compiled_calls(self) -> None:
+        """Raises ConfigError if the round's first batch has more measured calls than a layer's counter has gained."""
+        call_counts = [normalizer.batch_count for _, normalizer in self._counted_layers]
+        if [count._version for count in call_counts] != self._count_versions:
+            gains = self._read_counters() - self._first_counts
+            if ((gains >= 0) & (gains < torch.stack([count[0].to(gains.device) for count in call_counts]))).any():
+                error = ConfigError(
+                    "the loop restored the buffers of a compiled BatchNorm layer after a forward pass, but the worker "
+                    "cannot remove a compiled call from the fleet's statistics; set the layers' momentum to 0 during "
+                    "that pass instead, or call the uncompiled model for it"
+                )
+                record_error(error)  # A trainer's loop receives it.
+                raise error
+        self._counted_layers = []
 
     def _set_watching(self, is_watching: bool) -> None:
         self._is_watching = is_watching

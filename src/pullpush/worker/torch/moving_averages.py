@@ -7,6 +7,7 @@ run's last, and otherwise for 0.2% of the time. It needs a tensor of at least 16
 
 import time
 import zlib
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
@@ -242,7 +243,8 @@ class MovingAverages:
         # `first_tensor` is the key of a pair's trace, so no other follower may have it after the script replaced it.
         followed = [tensor for pair in known_pairs for tensor in (pair.first_tensor, pair.get_copy())]
         names = {id(tensor): name for name, tensor in get_tensors(self._model).items()}
-        self._followers += [self._create_follower(copy, names) for copy in find_copies(self._model, followed)]
+        copies = find_copies(self._model, followed)
+        self._followers += [self._create_follower(copy, names) for copy in _name_single_copies(copies)]
         if self._call_count == 1:
             sources = {id(pair.source): pair.source for follower in self._followers for pair in follower.pairs}
             self._start_traces = {key: _Trace(source.detach) for key, source in sources.items() if source.requires_grad}
@@ -327,6 +329,13 @@ class MovingAverages:
         # An instance with other weights belongs to another model, as in a sweep.
         is_own = copy.has_average_class and all(map(_has_equal_values, copy.pairs))
         return _Follower(copy.pairs, is_average=is_own or key in self.stored_keys, key=key)
+
+
+def _name_single_copies(copies: list[Copy]) -> list[Copy]:
+    """Names each copy that no listed variable holds, if it is the only such copy of its source."""
+    counts = Counter(id(copy.pairs[0].source) for copy in copies if not copy.name)
+    is_single = [not copy.name and counts[id(copy.pairs[0].source)] == 1 for copy in copies]
+    return [copy._replace(name="unnamed") if flag else copy for copy, flag in zip(copies, is_single, strict=True)]
 
 
 def _has_equal_values(pair: Pair) -> bool:
