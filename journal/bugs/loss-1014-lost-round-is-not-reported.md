@@ -44,11 +44,14 @@ An upload that had passed its check could still land after the other run had tak
 
 An earlier attempt had stopped after the first three, and called the bug unfixable.
 
-**Fix.** Records and the small files, whose names all runs share, go to `staging/<random name>` first. Before its first write, a process deletes every other staged file, and only then checks the owner.
+**Fix.** Records and the small files, whose names all runs share, go to `.pullpush-staging/<random name>` first. Before its first write, a process deletes every other staged file, and only then checks the owner.
 Of two processes that both stage before they list, at least one deletes the other's file, unless that was already copied, which its check then sees. A process whose copy finds no source starts again, and its next check names the other run.
 Aggregates and snapshots have the attempt's random id in their names, so they are written directly. One that is in flight can remain in the other archive, where nothing reads it.
 
 **Cost.** A record or a small file takes five requests instead of two (computed; s3fs reads the source's size before a copy). A bucket that denies deletions keeps the staged files, and two first copies can then still overlap.
 The server's copy is assumed to be atomic with respect to the deletion of its source. Only SeaweedFS and a mock were tested.
+
+**Two regressions** were found by a test of this fix before its release. The directory was first named `staging`, and all of its files were deleted, including a model that the user had exported there; only names of 32 hex digits under a name of our own are now.
+SeaweedFS answers a copy from a deleted source with "invalid argument", which ended a follower when a second `archive` of its run started; after any failed copy, the source is now read.
 
 **Tests.** `test_delayed_request_does_not_change_the_archive_of_another_run` and `test_only_one_of_two_first_copies_writes_to_a_url` in `tests/cli/test_remote_faults.py`; five of their six cases fail without the fix.

@@ -21,11 +21,11 @@ A disk that was removed and not erased is enough to recover: `status` says where
 The options above all ask how to survive the erasure. Two things before it can be changed.
 
 - **The window.** A replacement copied the newest rounds first, so a round that only one disk had waited for all later ones: up to ten minutes for a night's 73 GB at 1 Gbit/s (computed). Each replica now first copies the rounds that exactly one answering peer holds, and reorders once a second. That applies to the lagging third replica too, so whichever of the two is faster ends the exposure.
-- **The stop.** `pullpush server` cannot delay its exit, but `pullpush stop` is the operator's own command, and can ask the replicas before it sends the signal. It waits while its host has the only answering copy of a round and another replica answers without it. After 60 s it fails with the rounds and the peers' problems, and stops nothing.
-  The stop of all hosts needs no exception: the last host has no peer that answers, and an earlier one waits only for a copy that `wait` requires too.
+- **The stop.** `pullpush server` cannot delay its exit, but `pullpush stop` is the operator's own command, and can ask the replicas before it sends the signal. It waits while its host has the only answering copy of a round and another replica answers without it. After 60 s it fails with the rounds and the peers' problems, and stops nothing, if every other replica answers without them. Otherwise it stops, and says which disks to keep.
+  The first version also failed while a replica was absent. A test of the fix showed that this left a host running at the end of a night, if the third replica's disk was full and the first host had already stopped.
 
 **Cost.** `stop` on a host with a replica reads the replicas' statuses, which takes 2 s more if another host is silent. A run on one host reads nothing.
 
-**What stays open.** A power-off, a signal or `systemctl stop` bypasses the check, and so does a first replacement that does not answer.
+**What stays open.** A power-off, a signal or `systemctl stop` bypasses the check, and so does a first replacement that does not answer. While the third replica is down, `stop` only waits and warns.
 
 **Tests.** `test_stop_waits_until_the_only_copy_of_a_round_is_on_another_host` and the expected failure in `tests/inspection/test_replaced_disks.py`, and `test_rounds_that_only_one_peer_holds_are_copied_first` in `tests/server/test_skipped_rounds.py`.

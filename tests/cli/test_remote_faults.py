@@ -277,6 +277,28 @@ def test_only_one_of_two_first_copies_writes_to_a_url(storage, tmp_path):
     assert storage.objects == expected_objects and read_json("verify", URL)["round"] == 2
 
 
+def test_archive_keeps_files_that_it_has_not_staged(storage):
+    expected_objects = {f"/models/night/{name}/model": b"model" for name in ("staging", ".pullpush-staging")}
+    storage.objects = expected_objects.copy()
+    run_command("archive", STORED_RUN, URL)
+    assert storage.objects.items() >= expected_objects.items()
+
+
+def test_copy_whose_source_another_process_has_deleted_is_repeated(storage):
+    """SeaweedFS reports that as an invalid argument."""
+    sources = []
+
+    def delete_source(handler):
+        if (source := handler.headers.get("x-amz-copy-source")) and not sources:
+            sources.append(storage.objects.pop(f"/{source}"))
+            return 400
+        return None
+
+    storage.find_fault = delete_source
+    run_command("archive", STORED_RUN, URL)
+    assert sources and read_json("verify", URL)["is_final"]
+
+
 def test_bucket_that_denies_deletions_takes_an_archive(storage):
     storage.find_fault = lambda handler: 403 if handler.command == "DELETE" else None
     for _ in range(2):

@@ -75,6 +75,12 @@ def test_archive_copies_the_history_in_bounded_memory(long_run, tmp_path):
     assert Store(tmp_path / "measured").read_records(rounds) == long_run.read_records(rounds)
 
 
+def test_spool_does_not_grow_when_a_failed_pass_is_repeated():
+    spool = record_spool.RecordSpool().add_records(RECORDS[:2])
+    assert spool.add_records(RECORDS[2:])._entries == spool.add_records(reversed(RECORDS[2:]))._entries
+    assert list(spool) == RECORDS[:2] and list(spool.add_records(RECORDS[2:])) == RECORDS
+
+
 def test_outputs_of_wait_are_written_in_bounded_memory(long_run):
     def write_outputs(_):
         with Client(long_run.directory) as client:

@@ -1,5 +1,6 @@
 """Replicas whose disks are replaced under the same address, which `init` does not see."""
 
+import asyncio
 import contextlib
 import signal
 
@@ -18,7 +19,7 @@ from tests.inspection.test_retention import TENSORS, start_run, train_rounds
 
 
 def test_stop_waits_until_the_only_copy_of_a_round_is_on_another_host(tmp_path, monkeypatch):
-    """LOSS-1250. The third host is down, and the second cannot copy round 1 while the first one's file is hidden."""
+    """LOSS-1250. The other hosts cannot copy round 1 while the first one's file is hidden."""
     cluster_file, hidden_path = tmp_path / "night" / "cluster.toml", tmp_path / "hidden"
     save_model(model_path := tmp_path / "model.safetensors", TENSORS)
     with reserve_port_range() as first_port, contextlib.ExitStack() as stack:
@@ -35,17 +36,21 @@ def test_stop_waits_until_the_only_copy_of_a_round_is_on_another_host(tmp_path, 
         wait_until(lambda: all(status and status.head_round == 4 for status in client.get_replica_statuses().values()))
         assert [stop_host(config, None) for config in configs[1:]] == [["server"]] * 2
         stores = [Store(config.get_data_directory(f"replica-{index}")) for index, config in enumerate(configs)]
-        source_path, copy_path, _ = (next(store.rounds_directory.glob("00000001.*.aggregate")) for store in stores)
-        copy_path.unlink()
+        source_path, *copy_paths = (next(store.rounds_directory.glob("00000001.*.aggregate")) for store in stores)
         source_path.rename(hidden_path)
-        stack.enter_context(start_pullpush("server", configs[1].path))
-        wait_until(lambda: (status := client.get_replica_statuses()["replica-1"]) and status.missing_rounds)
-        with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="only reachable copy of round 1 "):
+        for config, path in zip(configs[1:], copy_paths, strict=True):
+            path.unlink()
+            stack.enter_context(start_pullpush("server", config.path))
+        for name in ("replica-1", "replica-2"):
+            wait_until(lambda name=name: (status := client.get_replica_statuses()[name]) and status.missing_rounds)
+        with monkeypatch.context() as patch:
             patch.setattr(last_copies, "COPY_TIMEOUT_SECONDS", 0)
-            stop_host(configs[0], None)
-        assert servers[0].poll() is None
+            with pytest.raises(UnavailableError, match="only reachable copy of round 1 "):
+                stop_host(configs[0], None)
+            assert servers[0].poll() is None and stop_host(configs[2], None) == ["server"]
+            asyncio.run(last_copies.wait_for_other_copies(configs[0], {SERVER_HOSTS[0]}))  # The third host may have it.
         monkeypatch.setattr(last_copies, "log_event", lambda _: hidden_path.rename(source_path))
-        assert stop_host(configs[0], None) == ["server"] and copy_path.read_bytes() == source_path.read_bytes()
+        assert stop_host(configs[0], None) == ["server"] and copy_paths[0].read_bytes() == source_path.read_bytes()
         assert "Stopped: server" in run_pullpush("stop", configs[1].path).stdout  # No other host answers.
 
 

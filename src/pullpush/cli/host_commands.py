@@ -213,7 +213,7 @@ def stop(
 ) -> None:
     """Stop this host's `server`, `workers` and `auditor`, and wait until they have exited. Their data stays.
 
-    While another replica is copying a round that only this host has, it waits up to 60 s, and then stops nothing.
+    It waits up to 60 s for another replica to copy a round that only this host has, and fails if all others lack it.
     """
     from pullpush.launcher.deploy.host import stop_host
 

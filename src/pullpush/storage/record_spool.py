@@ -8,7 +8,7 @@ from typing import NamedTuple, overload
 
 import msgspec
 
-from pullpush.protocol.records import Commit, Record
+from pullpush.protocol.records import AttemptId, Commit, Record
 
 MAX_MEMORY_BYTES = 32 * 2**20
 """A larger spool moves to a temporary file."""
@@ -26,10 +26,15 @@ class _SpoolFile:
         self._file = tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES)  # noqa: SIM115 - closed by the finalizer
         weakref.finalize(self, self._file.close)
         self._lock = threading.Lock()
+        self._entries: dict[AttemptId, _Entry] = {}
 
     def write_record(self, record: Record) -> _Entry:
+        """Writes each record once, however often a failed pass of `archive` adds it again."""
         with self._lock:
-            return _Entry(record.commit, self._file.seek(0, 2), self._file.write(msgspec.msgpack.encode(record)))
+            if record.commit.id not in self._entries:
+                offset, size = self._file.seek(0, 2), self._file.write(msgspec.msgpack.encode(record))
+                self._entries[record.commit.id] = _Entry(record.commit, offset, size)
+            return self._entries[record.commit.id]
 
     def read_record(self, entry: _Entry) -> Record:
         with self._lock:

@@ -176,10 +176,14 @@ class RemoteLocation:
 
     def copy_file(self, source_name: str, name: str, size: int) -> bool:
         """Replaces `name` with `source_name`, of `size` bytes, on the server. Returns False if the source is gone."""
-        with self._access(name) as path, contextlib.suppress(FileNotFoundError):
-            self._call(size, self._file_system.cp_file, posixpath.join(self._root, source_name), path)
-            return True
-        return False
+        try:
+            with self._access(name) as path:
+                self._call(size, self._file_system.cp_file, posixpath.join(self._root, source_name), path)
+        except (ConfigError, UnavailableError):  # Services report a missing source with different errors.
+            if self.read_file(source_name, size) is None:
+                return False
+            raise
+        return True
 
     def delete_file(self, name: str) -> None:
         """Deletes `name` if it exists."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import fnmatch
+import re
 import secrets
 import tempfile
 from collections.abc import Iterable, Mapping, Sequence
@@ -29,7 +30,8 @@ _MIRRORED_PATTERNS = (
     *(INDEX_FILE_NAME, CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME, TIMINGS_FILE_NAME, "decisions"),
     *EARLIER_VERSION_PATTERNS,
 )
-_STAGING_DIRECTORY = "staging"
+_STAGING_DIRECTORY = ".pullpush-staging"
+_STAGED_NAME_PATTERN = re.compile("[0-9a-f]{32}")
 _MAX_STAGING_COUNT = 4
 
 
@@ -86,8 +88,8 @@ class RemoteStore(Store):
             staged_name = f"{_STAGING_DIRECTORY}/{secrets.token_hex(16)}"
             self._remote.write_file(content, staged_name)
             if not is_fenced:
-                names = {f"{_STAGING_DIRECTORY}/{other}" for other in self._remote.list_sizes(_STAGING_DIRECTORY)}
-                self._delete_staged_files(names - {staged_name})
+                names = filter(_STAGED_NAME_PATTERN.fullmatch, self._remote.list_sizes(_STAGING_DIRECTORY))
+                self._delete_staged_files({f"{_STAGING_DIRECTORY}/{other}" for other in names} - {staged_name})
             try:
                 self._check_owner()
             except ConfigError:

@@ -19,7 +19,8 @@ _POLL_SECONDS = 0.5
 async def wait_for_other_copies(config: Config, hosts: Set[str]) -> None:
     """Returns once no round is only on the replicas of `hosts`, or no replica of another host answers.
 
-    Raises UnavailableError after COPY_TIMEOUT_SECONDS.
+    After COPY_TIMEOUT_SECONDS, raises UnavailableError if all replicas answer. An absent one may have the rounds, as
+    when the operator stops all hosts in turn.
     """
     identities = [Identity("replica", spec.name) for spec in config.get_servers("replica") if spec.host in hosts]
     if not (identities := [entry for entry in identities if (config.credentials_directory / entry.file_name).exists()]):
@@ -37,6 +38,8 @@ async def wait_for_other_copies(config: Config, hosts: Set[str]) -> None:
             )
             problem = f"this host has the only reachable copy of {describe_rounds(rounds)} ({'; '.join(peers)})"
             if time.monotonic() > deadline:
+                if absent_names := view.list_absent():
+                    return log_event(f"{problem}; keep its disk unless that of {' or '.join(absent_names)} is intact")
                 raise UnavailableError(
                     f"{problem}, so its servers keep running; repeat the command later, or pass --allow-missing-rounds "
                     "and keep this host's disk"
