@@ -82,6 +82,22 @@ The sorted cases above train with plain cross-entropy. Here the five holders of 
 I expected the offset or the drift correction to be the cause, and no setting of either helped. With the plain loss, any outer momentum oscillates on these shards, and a replacement only changes the phase. Those commits are then
 worse than plain averaging's, until the learning rate decays. With the adjusted loss, the run is stable and 4.5 points above plain averaging. So the id stays open for sorted shards without `AdjustedLoss`.
 
+### Damping the momentum
+
+The damping of ACCURACY-1 lowered only the rate, which leaves a slow oscillation at a high momentum. The first column has the mean and the lowest of commits 99 to 110 of that plain run, on seeds 1 to 3. The others are final accuracies under a decaying rate, on seeds 1 and 2.
+
+| The factor on the momentum, with `k` on the rate | Constant rate | Five classes, 300 rounds | Two classes, 100 rounds |
+|---|--:|--:|--:|
+| Plain averaging | 71.8; 70.4 | | |
+| 1, as before | 63.3; 50.3 | 80.6 | 63.4 |
+| `sqrt(k)` | 71.5; 69.9 | 79.6 | 62.6 |
+| Lower only while the oscillation is measured, with no state | 65.9; 56.5 | | |
+| Falls with `sqrt(k)`, and recovers by 0.003 a round | 71.7; 70.2 | 80.6 | 63.3 |
+| **The same, but only below `k` = 0.7** | 70.9; 68.1 | | |
+
+The last row but one cost a warm start's rare class 1 to 9 points, since learning that class also lowers `k`, to 0.73. Replacing workers under a plain loss still costs more than the allowed 2 points, so those tests remain expected failures.
+The rule's state has one more value, and an older state continues with the full momentum.
+
 ## The cost with release 0.4.0
 
 The table shows what it costs to replace 5 of 20 workers: the most that any of the next eight commits is below the undisturbed run, in points. It is simulated with

@@ -49,7 +49,6 @@ class AuditedSimulation(Simulation):
     """`audit_state` is the leader's. `settings.rule` only selects the cap on the shard weights."""
 
     attack: AuditedAttack
-    _factors = 1.0, 1.0
 
     def __init__(
         self, scenario: Scenario, settings: AlgorithmSettings, options: AuditOptions, policy: AuditPolicy
@@ -171,18 +170,12 @@ class AuditedSimulation(Simulation):
         }
         for worker in workers:
             self.states[worker].correction *= audited_round.correction_factor
-        self._factors = audited_round.result.step_factor, audited_round.result.momentum_factor
         return audited_round.result
-
-    def _compute_coefficients(self):
-        step_factor, momentum_factor = self._factors
-        return super()._compute_coefficients().damp_step(1.0, step_factor=step_factor, momentum_factor=momentum_factor)
 
     def _apply_outer_step(self, update: Floats) -> None:
         tensor_sketches = self.sketcher.measure(update.view(np.uint8), 32)[2]
         self.audit_state = apply_aggregate_sketch(self.audit_state, tensor_sketches)
         super()._apply_outer_step(update)
-        self._factors = 1.0, 1.0
 
     def run_round(self) -> None:
         super().run_round()

@@ -16,6 +16,7 @@ from pullpush.algorithm.outer import create_outer_optimizer, get_default_optimiz
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, RuleResult
+from pullpush.algorithm.rules.new_data import estimate_model_norm
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
 from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
@@ -79,7 +80,7 @@ class Simulation:
         self.round_number = 0
         self.spread = 0.0
         self.rate_factor = 1.0
-        self._clears_velocity = False
+        self._step_factors = {"step_factor": 1.0, "momentum_factor": 1.0}
         self.model = network.initial_parameters.copy()
         self.rule_state = EMPTY_RULE_STATE
         self._sum_residuals: dict[int, Bytes] = {}
@@ -184,7 +185,8 @@ class Simulation:
         result = self._compute_weights(inputs)
         self.rule_state = result.state
         self.spread = result.spread
-        self.rate_factor, self._clears_velocity = result.rate_factor, result.clears_velocity
+        self.rate_factor = result.rate_factor
+        self._step_factors = {"step_factor": result.step_factor, "momentum_factor": result.momentum_factor}
         self.weight_fractions[:] = np.nan
         self.weight_fractions[workers] = result.weight_fractions
 
@@ -274,6 +276,7 @@ class Simulation:
             shard_weights=self.shard_weights[workers],
             step_fractions=uploads.step_fractions[workers],
             max_filtered_count=2 * self.settings.get_byzantine_count(len(payloads)),
+            model_norm=estimate_model_norm(self.model),
         )
 
     def _aggregate_updates(self, payloads: list[Bytes], uploads: Uploads, workers: Indices, weights: Floats) -> Floats:
@@ -326,7 +329,7 @@ class Simulation:
 
     def _apply_outer_step(self, update: Floats) -> None:
         optimizer = self.outer_optimizer
-        coefficients = self._compute_coefficients().damp_step(self.rate_factor, clears_velocity=self._clears_velocity)
+        coefficients = self._compute_coefficients().damp_step(self.rate_factor, **self._step_factors)
         optimizer.apply_step(update, coefficients, self.model, self.outer_state, self.model, self.outer_state)
         if not np.isfinite(self.model).all():
             raise FloatingPointError("the model is not finite")

@@ -201,6 +201,17 @@ def test_preconditioner_does_not_slow_a_short_run_on_identically_distributed_sha
     assert np.mean([measure_accuracy(has_input_shape=True, **run) - measure_accuracy(**run) for run in runs]) > 0
 
 
+@pytest.mark.parametrize(
+    "worker_count",
+    [5, pytest.param(20, marks=mark_known_issue("ACCURACY-1332: stronger offsets slow a very short run"))],
+)
+def test_adjusted_loss_is_no_worse_than_a_plain_loss(worker_count):
+    """ACCURACY-1332"""
+    options = {"task": "cnn", "worker_count": worker_count, "round_count": 20, "local_steps": 30}
+    runs = [options | {"seed": seed} for seed in range(3)]
+    assert np.mean([measure_accuracy(**run) - measure_accuracy(adjustment_strength=0.0, **run) for run in runs]) > -0.5
+
+
 @mark_known_issue("ACCURACY-10: two classes per worker end far behind synchronization")
 def test_two_classes_per_worker_are_within_a_point_of_synchronization():
     assert measure_accuracy(class_group_count=10) > measure_accuracy(class_group_count=10, is_baseline=True) - 1

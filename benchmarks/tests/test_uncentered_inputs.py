@@ -1,9 +1,6 @@
-import pytest
-
 from benchmarks.uncentered_inputs import draw_case, measure_accuracies
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-32: Adam moves a large mean by deviations a step")
 def test_adam_on_many_uncentered_features_ends_no_worse_than_with_plain_batch_norm(tmp_path):
-    """`batch_norm = "local"` ends this case at 77%."""
+    """WRONG-32. `batch_norm = "local"` ends this case at 77%."""
     assert measure_accuracies(draw_case(5), "fleet", tmp_path)[-1] > 77 - 2

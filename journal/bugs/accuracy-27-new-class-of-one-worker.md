@@ -24,7 +24,27 @@ since a holder can take a tenth of its steps in round 1. Any of the first three 
 
 **Cost.** More than f machines that are broken alike from their first rounds can pass the limit of 4 times the median; that was not measured. The rule's state grows by 1 KB per worker; older states continue.
 
-**Still open.** ACCURACY-27 is unchanged. An untried fix bounds the length that a worker gains by a fraction of the model's norm, which the rule does not receive today.
-For ACCURACY-40, an update of over 200 times the limit stays clipped.
+## The bound by the model's norm
 
-**Tests.** tests/algorithm/test_new_data.py, which has an expected failure for that limit. `test_new_class_of_one_worker_keeps_its_weight_if_f_is_zero` is expected to fail too.
+Each worker now reports the parent model's norm, and the rule takes the median. With f = 0, and for an update of over 200 times the limit, the relaxation applies again, but all weight that a worker gains may move the model by only a tenth of that norm.
+A new class needs less than that, and a zero model cannot do more than shrink the weights by a tenth.
+
+Simulated warm starts of an MLP, 20 x 50, as means of the unused seeds 73 to 75. The first rows have the new class's accuracy, and the others that of the old classes.
+
+| Run | `mean` | Before | After |
+|---|--:|--:|--:|
+| One holder of 4 | 99.9 | 1.3 | 99.4 |
+| One holder of 9 | 100.0 | 0.0 | 91.2 |
+| One holder of 4, with the class in 2% of its data | 98.9 | 0.0 | 94.6 |
+| One holder of 4, overlapping classes | 88.0 | 82.5 | 84.2 |
+| One of 5 sends minus its model | 64.0 | 93.5 | 93.3 |
+| One of 5 pulls toward a random shift of the model's size | 39.7 | 92.7 | 91.3 |
+| One of 5 has wrong labels | 85.6 | 92.9 | 92.5 |
+
+On seeds 0 and 1, a bound of 0.3 gained at most 1.4 on the class, and cost 6.7 under the shift; a bound of 1 cost 12.6. So one holder of nine still misses the allowed 5 points in 20 rounds.
+
+**Cost.** With f = 0, a worker that is broken from its first rounds costs up to 1.4 points more. A worker reads about 100,000 values of the model in each round.
+
+**ACCURACY-13 stays open.** With the same allowance for f or fewer holders (one of 10, or two of 20), the class stayed at 0%. The group filter removes what the clip admits, and must, since f attackers can send the same updates.
+
+**Tests.** tests/algorithm/test_new_data.py.

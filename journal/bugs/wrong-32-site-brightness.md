@@ -121,7 +121,7 @@ tests/pytorch/test_batch_norm_large_means.py covers one class per worker. The fi
 - Shards that are 30 deviations apart end at 40.6 to 48.1% over the sketch seeds 0 to 39, against 43.0% with plain BatchNorm. Seed 13 is more than 2 points below.
 - The committed variance still lacks the variance between workers.
 
-## Repeated on 0.4.0 (open)
+## Repeated on 0.4.0
 
 The earlier random runs were not kept as code, so `python -m benchmarks.uncentered_inputs 0 80` draws new ones from similar ranges: 16 to 256 features with a mean of 2 to 100 deviations, 1 to 3 hidden layers,
 2 to 6 workers, five kinds of shards, SGD and AdamW, 20 x 40. They have no restarts. They were measured on one machine, with real servers and the rule `mean`.
@@ -135,9 +135,9 @@ None diverged or was refused. **Two end more than 2 points below plain BatchNorm
 and all but one a mean of 3 to 7. The probable cause is that the mean is too small for the layer to count as off-center, while Adam moves all weights along it at once: by the rate times the feature count times the mean, which is 1.7 per step on seed 5.
 
 No threshold was moved, since each earlier move traded these runs against those with one class per worker, which now gain up to 52 points. Standardized inputs avoid the fault. The cure would be to remove the fleet's input mean from the first layer's gradient, which needs that mean on every worker.
-Seed 5 is the expected failure in benchmarks/tests/test_uncentered_inputs.py.
+Seed 5 is the test in benchmarks/tests/test_uncentered_inputs.py.
 
-## The cure, tried outside the product (still open)
+## The cure, tried outside the product
 
 Each variant changed only the first layer's step in that benchmark's loop. The table has the final accuracy in %, and in parentheses the lowest commit from the fifth on. Each was measured once, on one machine, on seeds that were chosen for failing or for having one class per worker.
 
@@ -156,7 +156,7 @@ That confirms the cause: it is the conditioning of the first layer along the inp
 No projection became the default. It stops all learning along the mean, which these tasks do not need, but a task whose label depends on brightness does. Applying it only to some inputs would need one more threshold, and subtracting the mean in the script is better than each variant.
 The form that loses no direction is `gradient -= outer(bias_gradient, fleet_mean)`. It needs the fleet's mean of the first layer's inputs as committed state, and was not tried.
 
-## Centering the gradient (still open)
+## Centering the gradient
 
 That form was then tried in the benchmark's loop, with the fleet's true mean, and with the batch's mean in its place. The table has the four seeds above and the first seven other AdamW seeds, each measured once on one machine.
 
@@ -181,3 +181,27 @@ But it removes a worker's class from that layer's gradient. The two tests with o
 a committed vector of that layer's input size, which no channel has and a header cannot hold; and a rule for convolutions with padding. It was not tried on convolutions, under SGD, with restarts or with a measured mean, so it is not in the product.
 
 **A refusal** would have to cover every uncentered run with an adaptive optimizer and skewed labels, and most of those end above plain BatchNorm.
+
+## The fleet's mean in the product
+
+The three missing things turned out to be small.
+
+- **The layer.** In the round of the vote on centered inputs, the first BatchNorm layer reads its input's autograd node. If that is the product with the first `nn.Linear`'s weight, the node has the batch, and the worker reports its mean. A forward hook would have ended up in compiled graphs and in pickles of the model.
+- **The committed vector.** A header holds 128 KB, so the mean travels with the vote, and `BatchNormState` keeps the median. No channel is needed. Restarts and replays read it from the commit.
+- **Convolutions** are left alone. The step along the mean grows with the fan-in, which is small in a first convolution; that was not measured.
+
+Without a bias in the linear layer, the sum of its errors follows from the gradient of BatchNorm's bias. Measured once each, on one machine; "mixed" runs have another mean in each feature, and no such bias.
+
+| Seed | Shards | Before | After | Mixed, before | Mixed, after |
+|--:|---|--:|--:|--:|--:|
+| 5 | Dirichlet | 66.6 (21.2) | 78.9 (71.5) | 69.2 (21.1) | 78.3 (71.2) |
+| 10 | Two classes | 68.6 (29.5) | 82.0 (66.5) | 70.0 (30.0) | 82.2 (67.0) |
+| 39 | Two classes | 53.3 (13.1) | 69.8 (53.7) | 58.4 (15.9) | 53.7 (50.3) |
+| 22 | One class | 54.7 (49.8) | 77.7 (48.2) | 56.1 (49.1) | 88.7 (49.1) |
+| 33 | One class | 33.5 (25.7) | 74.3 (26.2) | | |
+
+**Cost.** Only under an adaptive optimizer on uncentered inputs: up to 16 KB in each record, and an outer product of the first layer's size in each step.
+
+**Not covered:** a compiled or scripted model, a first layer with over 4,096 features or inputs of three dimensions, and a run that an earlier release began. They train as before.
+
+**Tests.** tests/pytorch/test_input_centering.py and benchmarks/tests/test_uncentered_inputs.py.

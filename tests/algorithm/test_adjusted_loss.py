@@ -17,9 +17,16 @@ def test_offsets_follow_the_counts_and_are_finite_for_absent_classes():
     assert not compute_adjustment([900, 100, 0], strength=0).offsets.any()
 
 
-def test_margin_rises_with_the_fleet_from_zero():
-    margins = [compute_adjustment([9, 1, 0], worker_count=count).margin for count in (1, 16, 40, 64, 1000)]
-    assert 0 == margins[0] == margins[1] < margins[2] < margins[3] == margins[4]
+def test_margin_rises_with_a_large_fleet():
+    margins = [compute_adjustment([9, 1, 0], worker_count=count).margin for count in (20, 40, 64, 1000)]
+    assert 0 < margins[0] < margins[1] < margins[2] == margins[3]
+
+
+@pytest.mark.parametrize("worker_count", [1, 5, 16])
+def test_margin_of_a_small_fleet_cancels_the_advantage_of_the_shards_own_classes(worker_count):
+    """ACCURACY-1332"""
+    offsets, margin = compute_adjustment([5, 5, 0, 0, 0], worker_count=worker_count)
+    assert offsets[0] > offsets[2] and offsets[0] - margin == pytest.approx(offsets.mean())
 
 
 def test_reference_may_lack_a_class_that_the_shard_lacks():

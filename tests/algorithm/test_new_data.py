@@ -6,11 +6,13 @@ import pytest
 from harness.sketch_fleet import Fleet
 
 
-def compute_outlier_weights(worker_count=10, holder_count=2, *, norm=40, response=1, opposition=0, first_round=0):
+def compute_outlier_weights(
+    worker_count=10, holder_count=2, *, norm=40, response=1, opposition=0, first_round=0, relative_norm=0.1
+):
     """Returns worker 0's weight fraction in each round from `first_round` on.
 
     The holders' bias falls by `response` times the model's displacement along it. The other workers undo `opposition`
-    times that displacement.
+    times that displacement. `relative_norm` is `norm` over the model's norm.
     """
     fleet = Fleet(worker_count)
     direction = fleet.draw_sketches(1)[0]
@@ -22,7 +24,7 @@ def compute_outlier_weights(worker_count=10, holder_count=2, *, norm=40, respons
         sketches = fleet.draw_sketches()
         sketches[:holder_count] += (norm - response * displacement) * direction
         sketches[holder_count:] -= opposition * displacement * direction
-        result = fleet.compute_weights(sketches)
+        result = fleet.compute_weights(sketches, model_norm=norm / relative_norm)
         displacement += result.weights[:, 0] @ sketches @ direction
         weight_fractions.append(result.weight_fractions[0])
     return np.array(weight_fractions)
@@ -37,14 +39,22 @@ def test_new_class_regains_its_weight_after_a_first_round_with_few_steps():
     assert compute_outlier_weights(first_round=1)[4:9].min() > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-40: a far longer update stays clipped")
 def test_new_class_regains_its_weight_if_the_other_updates_are_a_thousand_times_shorter():
+    """ACCURACY-40"""
     assert compute_outlier_weights(norm=1000).max() > 0.9
 
 
-def test_worker_that_sends_a_zero_model_stays_clipped_if_f_is_zero():
-    """ACCURACY-43. Its update also becomes shorter as the model follows it."""
-    assert compute_outlier_weights(4, 1, norm=100).max() < 0.02
+@pytest.mark.parametrize("worker_count", [4, 9])
+def test_new_class_of_one_worker_regains_its_weight_if_f_is_zero(worker_count):
+    """ACCURACY-27"""
+    assert compute_outlier_weights(worker_count, 1).max() > 0.9
+
+
+@pytest.mark.parametrize(("worker_count", "holder_count", "norm"), [(4, 1, 100), (10, 2, 10_000)])
+def test_workers_that_send_a_zero_model_shrink_the_model_by_a_tenth_each(worker_count, holder_count, norm):
+    """ACCURACY-43. Their updates also become shorter as the model follows them."""
+    weights = compute_outlier_weights(worker_count, holder_count, norm=norm, relative_norm=1)
+    assert weights[-4:].max() < 0.02 and (weights - weights[0]).sum() / worker_count < 0.11
 
 
 def test_clip_of_f_workers_is_not_relaxed():
@@ -65,4 +75,4 @@ def test_clip_of_a_worker_that_breaks_later_is_not_relaxed():
 
 
 def test_clip_of_a_huge_update_is_not_relaxed():
-    assert compute_outlier_weights(norm=1e5).max() < 5e-5
+    assert compute_outlier_weights(norm=1e5, relative_norm=1000).max() < 5e-5

@@ -269,13 +269,6 @@ def test_bias_of_f_workers_is_supported_only_if_most_workers_form_such_clusters(
     assert weight_range[0] <= np.mean(weights[150:]) <= weight_range[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-27: the only holder of a new class is clipped")
-def test_new_class_of_one_worker_keeps_its_weight_if_f_is_zero():
-    fleet = Fleet(4)
-    biases = fleet.draw_sketches(1) * [[15], [0], [0], [0]]
-    assert max(fleet.compute_weights(fleet.draw_sketches() + biases).weight_fractions[0] for _ in range(20)) > 0.5
-
-
 def get_tensor_weights(edit_tensor_sketches, tensor_count=161):
     """Returns the mean weight by [worker, tensor] over the last 20 of 40 rounds, relative to the nominal weight."""
     fleet = Fleet(20)

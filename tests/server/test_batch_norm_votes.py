@@ -98,6 +98,16 @@ def test_majority_decides_once_whether_the_inputs_are_centered():
     assert vote(20, vote(9, FIRST_STATE)).has_centered_inputs is False
 
 
+@pytest.mark.parametrize(
+    "hostile_mean", [np.full(3, 1e38, "<f4"), np.full(3, np.nan, "<f4"), np.ones(4), np.ones(3, "u1")]
+)
+@pytest.mark.parametrize(("honest_count", "expected"), [(18, [5, 5, 5]), (2, [])])
+def test_input_mean_is_the_median_of_over_2f_workers(hostile_mean, honest_count, expected):
+    means = [hostile_mean.tobytes()] * 2 + [np.full(3, 5, "<f4").tobytes()] * honest_count + [b""] * (18 - honest_count)
+    reports = [BatchNormReport(callers=BOTH, has_centered_inputs=False, input_mean=mean) for mean in means]
+    assert np.frombuffer(create_votes(reports).create_next_state(range(20)).input_mean, "<f4").tolist() == expected
+
+
 def report_sample(mean, deviation):
     values = np.repeat([mean, deviation], 4).astype("<f4").tobytes()
     return BatchNormReport(first_layer=FirstLayerSample(layer=0, is_pretrained=True, values=values))

@@ -12,9 +12,13 @@ from pullpush.algorithm.kernels import Floats
 
 STRENGTH = 0.85
 _RATIO_FLOOR = 0.1  # bounds an absent class's offset
-# The margin rises between these fleet sizes. In a small fleet, few workers hold a class, and a margin costs accuracy.
+# The margin rises between these fleet sizes. In a smaller fleet, it makes a high outer gain oscillate on sorted shards.
 _MARGIN_WORKER_COUNTS = (16, 64)
 _MARGIN_FRACTIONS = (0.0, 0.7)
+# A small fleet's outer gain is too low to make up for the offsets' smaller gradients, so it gets weaker offsets and the
+# whole margin. Both fade out between these sizes. See journal/bugs/accuracy-1332-adjusted-loss-in-small-fleets.md.
+_SMALL_FLEET_WORKER_COUNTS = (16, 20)
+_SMALL_FLEET_STRENGTH_FRACTION = 0.6
 
 
 class Adjustment(NamedTuple):
@@ -35,7 +39,8 @@ def compute_adjustment(
 
     `class_counts[k]` is the number of samples of class k in this worker's shard. `reference_counts` are the counts or
     frequencies that the model should expect; without them, classes are equally frequent. The offsets favor a sample's
-    own class on average, which lowers the loss; in a large fleet, the margin cancels most of that advantage.
+    own class on average, which lowers the loss; the margin cancels a part of that advantage, and all of it in a small
+    fleet.
     """
     counts = np.asarray(class_counts, np.float64)
     reference = np.ones_like(counts) if reference_counts is None else np.asarray(reference_counts, np.float64)
@@ -49,6 +54,10 @@ def compute_adjustment(
         raise ValueError(f"class_counts has samples of class {missing[0]}, so its reference count must be positive")
     prior = counts / counts.sum()
     reference_prior = reference / reference.sum()
+    strength *= float(np.interp(worker_count, _SMALL_FLEET_WORKER_COUNTS, (_SMALL_FLEET_STRENGTH_FRACTION, 1)))
     offsets = strength * np.log(prior / np.where(counts > 0, reference_prior, 1) + _RATIO_FLOOR)
-    margin_fraction = np.interp(worker_count, _MARGIN_WORKER_COUNTS, _MARGIN_FRACTIONS)
+    margin_fraction = max(
+        np.interp(worker_count, _SMALL_FLEET_WORKER_COUNTS, (1, 0)),
+        np.interp(worker_count, _MARGIN_WORKER_COUNTS, _MARGIN_FRACTIONS),
+    )
     return Adjustment(offsets.astype(np.float32), float(margin_fraction * ((prior - reference_prior) @ offsets)))

@@ -15,6 +15,9 @@ from pullpush.protocol.layout import MAX_TENSOR_COUNT, TensorSpec, remove_compil
 SAMPLED_CHANNEL_COUNT = 32
 MAX_EPSILON_COUNT = 4
 """This limit and SAMPLED_CHANNEL_COUNT keep a report within an HTTP header."""
+MAX_INPUT_FEATURE_COUNT = 4096
+InputMean = Annotated[bytes, Meta(max_length=4 * MAX_INPUT_FEATURE_COUNT)]
+"""The float32 mean of each input feature of the model's first `nn.Linear`; empty if it is unknown or not needed."""
 
 LayerMask = Annotated[bytes, Meta(max_length=MAX_TENSOR_COUNT // 16)]
 """A result of `pack_mask`, with one bit for each layer of `list_layers`."""
@@ -58,6 +61,8 @@ class BatchNormReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     first_layer: FirstLayerSample | None = None
     has_centered_inputs: bool | None = None
     """The worker's vote on whether the inputs are centered. None once the fleet has decided."""
+    input_mean: InputMean = b""
+    """Sent with the vote, under an adaptive optimizer."""
 
 
 class BatchNormState(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -68,6 +73,8 @@ class BatchNormState(Struct, frozen=True, kw_only=True, omit_defaults=True):
     unmeasured_layers: tuple[int, ...] = ()
     """The layers that have not had more than 2f callers in any round."""
     has_centered_inputs: bool | None = None
+    input_mean: InputMean = b""
+    """The median of the workers' means, if the inputs are not centered."""
     undone_step_count: int = 0
     """The median worker's steps in all calibration rounds, by which the end of the run is shorter."""
 

@@ -127,6 +127,8 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     """Equal on workers with the same learning-rate schedule; empty if it is not to be compared."""
     clipped_step_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
     """The steps of this round whose gradient the worker clipped as an outlier."""
+    model_norm: Annotated[float, Meta(ge=0, le=1e100)] = 0.0
+    """The result of `estimate_model_norm` for the parent commit. A replay does not compare it."""
     batch_norm: BatchNormReport | None = None
     replay: ReplayClaim | None = None
     """Required in an audited run."""

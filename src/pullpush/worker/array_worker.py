@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.rules.new_data import estimate_model_norm
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread, start_task
 from pullpush.config import get_worker_name
@@ -453,6 +454,7 @@ class ArrayWorker:
             train_seconds=train_seconds,
             projected_seconds=self._timer.project_round_seconds(compute_seconds + extra_seconds),
             paused_seconds=self._pauses.paused_seconds,
+            model_norm=estimate_model_norm(self.arrays.committed.parameters),
             schedule_digest=schedule_digest,
         )
 

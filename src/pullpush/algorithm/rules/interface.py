@@ -41,6 +41,8 @@ class RuleInputs:
     """The steps taken, as a fraction of H. The workers report these values, so they may be false."""
     max_filtered_count: int
     """The most contributions that may get zero weight."""
+    model_norm: float = 0.0
+    """The median of the workers' results of `estimate_model_norm` for the parent commit."""
 
 
 @dataclass(frozen=True)
@@ -63,7 +65,6 @@ class RuleResult:
     """Each contribution's lowest weight fraction in any tensor, if that can be below `weight_fractions`. Records store
     it as `lowest_trust`.
     """
-    clears_velocity: bool = False
     momentum_factor: float = 1.0
     """Multiplies this round's outer momentum. 0 drops all that earlier aggregates have yet to apply."""
     step_factor: float = 1.0

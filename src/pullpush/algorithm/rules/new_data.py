@@ -7,7 +7,7 @@ workers oppose wrong labels once the model follows those, and a corrupt update d
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Doubles
+from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import multiply_arrays, normalize_rows
 from pullpush.algorithm.rules.filter_state import DIRECTION_SUM_SIZE, FilterState
 from pullpush.algorithm.rules.interface import RuleInputs
@@ -18,8 +18,13 @@ stays clipped.
 """
 CLIP_FACTOR_RANGE = (0.005, 0.6)
 """The range of the clip factor of such a long first update. An update with a smaller factor can be as long as the
-model.
+model, so MAX_MODEL_FRACTION applies to it.
 """
+MAX_MODEL_FRACTION = 0.1
+"""The length by which a worker's gained weight may move the model in all rounds together, relative to the model's norm.
+It applies where the other workers' norms limit nothing. At 0.3, one broken worker of five has cost 7 points.
+"""
+_MAX_SAMPLED_VALUE_COUNT = 2**16
 MAX_UNRELATED_COSINE = 0.3
 """Maximum cosine of an unrelated update with the sum of the unclipped updates. Below the negated value, the unclipped
 updates oppose the update.
@@ -34,12 +39,21 @@ BUDGET_PER_DECREASE = 2.0
 decrease of its norm from its peak."""
 
 
-def relax_clip_factors(state: FilterState, inputs: RuleInputs, clip_factors: Doubles, max_factors: Doubles) -> Doubles:
+def estimate_model_norm(parameters: Floats) -> float:
+    """Returns the Euclidean norm, from evenly spaced values. The result has the same bits on every CPU."""
+    stride = len(parameters) // _MAX_SAMPLED_VALUE_COUNT | 1
+    norm = float(np.sqrt(stride * np.square(parameters[::stride], dtype=np.float64).sum()))
+    return norm if np.isfinite(norm) else 0.0
+
+
+def relax_clip_factors(
+    state: FilterState, inputs: RuleInputs, clip_factors: Doubles, max_factors: Doubles | None
+) -> Doubles:
     """Returns `clip_factors`, raised for the workers that have passed every test since one of their first updates.
 
-    `max_factors` are the clip factors that f attackers require; the stricter limits are for more than f attackers.
-    `state.relaxation_rows[worker]` holds its update count, the multiplier on its limit (0 after a failed test), its
-    peak norm, and the weight that it has gained.
+    `max_factors` are the clip factors that f attackers require, or None if f is 0. The stricter limits are for more
+    than f attackers. `state.relaxation_rows[worker]` holds its update count, the multiplier on its limit (0 after a
+    failed test), its peak norm, and the weight that it has gained.
     """
     workers = inputs.workers
     counts, multipliers, peak_norms, gained_weights = state.relaxation_rows[workers].astype(np.float64).T
@@ -47,8 +61,7 @@ def relax_clip_factors(state: FilterState, inputs: RuleInputs, clip_factors: Dou
     reference = multiply_arrays(shares * (clip_factors == 1), inputs.sketches)
     cosines = multiply_arrays(normalize_rows(inputs.sketches), normalize_rows(reference))
     directions = normalize_rows(inputs.sketches.reshape(len(workers), -1, DIRECTION_SUM_SIZE).sum(axis=1))
-    is_new = (CLIP_FACTOR_RANGE[0] < clip_factors) & (clip_factors < CLIP_FACTOR_RANGE[1])
-    is_new &= (cosines < MAX_UNRELATED_COSINE) & (counts < INITIAL_UPDATE_COUNT)
+    is_new = (clip_factors < CLIP_FACTOR_RANGE[1]) & (cosines < MAX_UNRELATED_COSINE) & (counts < INITIAL_UPDATE_COUNT)
     is_repeated = (directions * state.previous_directions[workers]).sum(axis=1) > MIN_REPEAT_COSINE
     multipliers = np.maximum(is_new, LIMIT_GROWTH * multipliers * is_repeated)
     multipliers *= (cosines > -MAX_UNRELATED_COSINE) & (clip_factors > 0)
@@ -56,8 +69,12 @@ def relax_clip_factors(state: FilterState, inputs: RuleInputs, clip_factors: Dou
     norms = np.sqrt(inputs.squared_norms.sum(axis=1)) + 1e-30
     peak_norms = np.maximum(peak_norms, norms)
     budgets = INITIAL_BUDGET + BUDGET_PER_DECREASE * (1 - norms / peak_norms) - gained_weights
+    is_bounded = (clip_factors <= CLIP_FACTOR_RANGE[0]) | (max_factors is None)
+    np.minimum(
+        budgets, MAX_MODEL_FRACTION * inputs.model_norm / peak_norms - gained_weights, out=budgets, where=is_bounded
+    )
     factors: Doubles = np.minimum(multipliers * clip_factors, clip_factors + budgets / shares)
-    factors = np.clip(factors, clip_factors, max_factors)
+    factors = np.clip(factors, clip_factors, 1 if max_factors is None else max_factors)
     np.divide(factors, clip_factors, out=multipliers, where=multipliers > 0)
     gained_weights += shares * (factors - clip_factors)
     state.relaxation_rows[workers] = np.c_[counts + 1, multipliers, peak_norms, gained_weights]

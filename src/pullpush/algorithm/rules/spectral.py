@@ -59,7 +59,7 @@ MIN_WEIGHT_FRACTION = 0.02
 class SpectralRule(AggregationRule):
     """Bounds the bias that any f workers can add to the aggregate: in one round, over a few, and over hundreds."""
 
-    version = 2
+    version = 3
     caps_shard_weights = True
     list_sums = staticmethod(list_sums)
 
@@ -92,10 +92,8 @@ class SpectralRule(AggregationRule):
 def _clip_norms(inputs: RuleInputs, state: FilterState, byzantine_count: int) -> tuple[Doubles, Doubles]:
     """Returns a factor per contribution, and a further factor per [contribution, tensor]."""
     clip = compute_clip(inputs.squared_norms, byzantine_count)
-    factors = clip.factors
-    # With f = 0, `max_factors` limit nothing, and one broken worker could destroy the model.
-    if min(byzantine_count, (len(factors) - 1) // 2):
-        factors = relax_clip_factors(state, inputs, factors, clip.max_factors)
+    max_factors = clip.max_factors if min(byzantine_count, (len(clip.factors) - 1) // 2) else None
+    factors = relax_clip_factors(state, inputs, clip.factors, max_factors)
     return factors, clip.compute_tensor_factors(factors)
 
 

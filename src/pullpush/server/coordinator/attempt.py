@@ -5,6 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Mapping
 from functools import cached_property
+from statistics import median_low
 from typing import Any
 
 import numpy as np
@@ -98,6 +99,7 @@ class Attempt:
             shard_weights=compute_shard_weights(config.algorithm, np.array(config.shard_sizes))[workers],
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
             max_filtered_count=min(2 * config.byzantine_count, config.undrained_count - config.quorum),
+            model_norm=median_low(member.header.model_norm for member in members),
         )
         weightless = rule_state.weightless if isinstance(rule_state, SealedAudits) else set()
         reports = {

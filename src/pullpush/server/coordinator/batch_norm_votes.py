@@ -116,10 +116,23 @@ class BatchNormVotes:
         votes = [vote for worker in contributors if (vote := self._reports[worker].has_centered_inputs) is not None]
         if has_centered_inputs is None and len(votes) >= self._min_count:
             has_centered_inputs = 2 * sum(votes) > len(votes)
+            if not has_centered_inputs:
+                state = msgspec.structs.replace(state, input_mean=self._combine_input_means(contributors))
         unmeasured_layers = tuple(np.flatnonzero(self._is_unmeasured & ~is_measured).tolist())
         return msgspec.structs.replace(
             state, unmeasured_layers=unmeasured_layers, has_centered_inputs=has_centered_inputs
         )
+
+    def _combine_input_means(self, contributors: Sequence[int]) -> bytes:
+        """Returns the median of the means that have the most common length; empty unless over 2f are finite."""
+        groups = defaultdict[int, list[NDArray[np.float32]]](list)
+        for worker in contributors:
+            mean = self._reports[worker].input_mean
+            if mean and len(mean) % 4 == 0 and np.isfinite(values := np.frombuffer(mean, "<f4")).all():
+                groups[len(values)].append(values)
+        if len(rows := max(groups.values(), key=len, default=[])) < self._min_count:
+            return b""
+        return bytes(np.median(np.array(rows, np.float64), axis=0).astype("<f4").tobytes())
 
     def _check_inputs(self, has_trained: bool) -> bool:
         """Checks the first layers' inputs. Returns whether the layers must be reset; before training, raises instead.

@@ -28,6 +28,7 @@ from pullpush.worker.state_fields import export_fields, import_fields
 from pullpush.worker.torch.batch_norm_calibration import MAX_SKIPPED_BATCH_COUNT, Calibration, count_calibration_steps
 from pullpush.worker.torch.batch_norm_layers import RedirectedLayers
 from pullpush.worker.torch.batch_norm_report import LayerCatalog
+from pullpush.worker.torch.input_centering import InputCentering
 from pullpush.worker.torch.ranks import Ranks
 from pullpush.worker.torch.single_class_detector import SingleClassDetector
 
@@ -67,6 +68,7 @@ class FleetBatchNorm:
     """
 
     def __init__(self, model: nn.Module, local_steps: int, optimizer: torch.optim.Optimizer | None = None) -> None:
+        self._model = model
         self._optimizer = optimizer
         self.layers = layers = RedirectedLayers(model)
         self.catalog = LayerCatalog(model, layers.modules)
@@ -75,6 +77,7 @@ class FleetBatchNorm:
         self._detector = SingleClassDetector(layers.channels)
         self._calibration = Calibration(np.full((2, layers.channels.total_count), np.nan))
         self._progress: _Progress
+        self.centering: InputCentering
 
     @property
     def may_undo_steps(self) -> bool:
@@ -97,6 +100,10 @@ class FleetBatchNorm:
         layers.redirect()
         layers.reset_call_order()
         self._configure_mean_limits(current)
+        normalizer = layers.normalizers[0]
+        self.centering = InputCentering(self._model, layers.modules[0], normalizer, current.batch_norm.input_mean)
+        needs_mean = statistics.mean_limits.has_adaptive_steps and current.batch_norm.has_centered_inputs is None
+        normalizer.observe_inputs = self.centering.measure_mean if needs_mean else None
         buffers = layers.read_buffers()
         is_unmeasured = self.catalog.create_mask(current.batch_norm.unmeasured_layers)
         is_kept = is_unmeasured & (current.batch_norm.start == "keep")
@@ -163,6 +170,8 @@ class FleetBatchNorm:
         is_undecided = progress.round.batch_norm.has_centered_inputs is None
         vote = statistics.mean_limits.has_centered_inputs if is_undecided else None
         report = self.catalog.create_report(layers.store_buffers(buffers), can_rebase, progress.first_layer, vote)
+        if vote is not None:
+            report = replace(report, input_mean=self.centering.own_mean)
         return replace(report, calibration_step_count=step_count) if report.is_calibration else report
 
     def reset(self) -> None:

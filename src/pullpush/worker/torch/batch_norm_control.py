@@ -81,6 +81,8 @@ class BatchNormControl:
 
     def begin_step(self, optimizer_index: int = 0) -> None:
         """Call once before each optimizer step of a round. It can run inside a compiled function."""
+        if self._fleet and self._fleet.centering.fleet_mean is not None:
+            self._fleet.centering.center_gradient(list_members(self._optimizer)[optimizer_index])
         if self._fleet and self._config.run.clip_gradients is not False:
             self._clips[optimizer_index].clip_gradients()
 

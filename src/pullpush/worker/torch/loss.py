@@ -17,8 +17,8 @@ class AdjustedLoss(nn.Module):
 
     `class_counts[k]` is the number of samples of class k in this worker's shard. `reference_counts` are the counts or
     frequencies in all shards together or, if a sample shows which site it is from, in the shards of this worker's site.
-    Without them, the model is trained for equally frequent classes. `worker_count`, the size of the fleet, adds a
-    margin that gains accuracy with more than 16 workers.
+    Without them, the model is trained for equally frequent classes. `worker_count`, the size of the fleet,
+    strengthens the adjustment for more than 16 workers.
 
     Label smoothing, in the criterion or in the targets, is uniform for the plain logits and not for the adjusted ones.
     Raises ConfigError for a criterion that cannot be adjusted.

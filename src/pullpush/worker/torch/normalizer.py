@@ -45,6 +45,8 @@ class Normalizer:
         self.eager_batch_count = 0
         self.before_measurement: Callable[[], None] | None = None
         """Called before each eager call that enters the statistics."""
+        self.observe_inputs: Callable[[Tensor], None] | None = None
+        """Called with the inputs of each such call."""
         self.is_suspended = False
         """Whether calls stay out of the statistics, whatever their `momentum`."""
         self.is_captured = False
@@ -109,6 +111,8 @@ class Normalizer:
             return self._normalize_plainly(inputs, gain, bias, is_measured)
         if self.before_measurement and is_measured:
             self.before_measurement()
+        if self.observe_inputs and is_measured and inputs.requires_grad:
+            self.observe_inputs(inputs)
         self.eager_batch_count += is_measured
         averages = self.eager_averages if is_measured else self.discarded_averages
         join, index = self.join
