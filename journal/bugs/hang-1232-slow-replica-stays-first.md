@@ -32,9 +32,19 @@ The first version still failed the last case. The next transfer starts during th
 
 `tests/server/test_slow_replica_reads.py` shows the fix, the recovery, and that a healthy site reads nothing from other sites.
 
+## A running transfer
+
+The rate was measured only when a transfer ended, and the next had then begun, so two large files came at the slow rate. A transfer that lasts 6 s is now measured while it runs. A demotion interrupts each transfer of which over a third remains, since the faster replica then delivers the whole file sooner.
+The slow replica is tried again after all others, without an interruption, so a file that only it has still arrives.
+
+The last case of the table now takes **10 s instead of 101** (one run). `test_running_transfer_moves_to_a_faster_replica` was an expected failure.
+
+Continuing at the interrupted offset was not built: replicas serve no ranges, and the loss is at most two thirds of one file for each demotion. A stalled flow on a congested link was once taken for a slow replica, which costs the same.
+
+Writing this showed that the probes never paused where no replica is faster; see [HANG-1231](hang-1231-returning-site-stalls-run.md#the-probes-took-much-of-the-link).
+
 ## Costs and limits
 
-- A reader below 100 Mbit/s, such as one in a site without a replica, probes each replica once per 6 s of transfers. A probe that is cut short closes its connection.
-- After the 30 s, a reader spends about 10 s, or two files, on the slow replica again.
-- A running transfer is not interrupted, so two large files still arrive at the slow rate, and so does a new leader's single read of the rule's state. This remains open, with an expected failure. An interruption would fail a read that only the slow replica can serve, unless the reader then returned to it.
+- A reader below 100 Mbit/s, such as one in a site without a replica, probes each replica once a minute, or when its rate halves. A probe that is cut short closes its connection.
+- After the 30 s, a reader spends about 10 s on the slow replica again.
 - A replica that sends over 100 Mbit/s is never demoted. Blobs under 32 KiB are not measured, and a probe with small blobs over a long round trip can miss a faster replica. Neither limit was measured.

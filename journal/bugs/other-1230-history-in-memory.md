@@ -24,6 +24,18 @@ At the limit of 4,096 workers that is 4 GB (computed), on a server that the manu
 
 **Cost.** The replica encodes and decodes each record once more, and needs the records' space twice for that time. `log` reads the records twice and `verify` up to three times, since a record is used only once it is linked to the head.
 
-**What remains.** `archive`, `wait`, the report, and `status` of an audited run still hold all records, on the operator's machine.
+**The other commands.** `archive`, `wait`, the report and an audited `status` need all records in several passes, or by index. They now get a `RecordSpool`, a sequence that keeps the commits in memory and the encoded records in a temporary file from 32 MiB on.
+Rewriting each statistic as one streaming pass would have changed about twenty functions, and compressed records in memory would still grow with the run. The spool reads the newest batch first, so each record is fetched once.
+
+| The same run, once each | Before, MB | After, MB | CPU time before and after, s |
+|---|--:|--:|--:|
+| `archive` | 1,088 | 253 | 7.9, 11.1 |
+| The outputs of `wait` | 1,168 | 333 | 7.9, 17.0 |
+| `report` | 1,268 | 466 | 7.8, 29.2 |
+
+The time goes into decoding the records again in each pass. `wait` writes the model before most of it.
+A test of this change found that a follower appended the same records again in each failed pass of an outage. A spool now stores each record once.
+
+**What remains.** The audited rule's state is one message and one file, which must stay under 4 GiB. No test reaches that size.
 
 **Test.** `tests/inspection/test_record_memory.py`.

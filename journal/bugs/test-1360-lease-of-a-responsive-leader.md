@@ -16,6 +16,8 @@ The standbys' probes had taken at most 1.7 s, while the leader's renewals were u
 | A longer lease for all | With two coordinators left, no majority can suspect the leader, and every failover would take that long. |
 | **A lease of 6 s, which a standby takes over after 2 s unless the leader answers its probes** | Chosen. Standbys already asked etcd for the remaining time of a long lease. |
 
+With two clusters on two cores, the test then passed 6 of 6 times, and the logs that were read had no takeover but the intended ones. Before, all three clusters whose logs were read had lost a lease, and one of the two finished runs had failed.
+
 **Cost.** A leader that is cut from every etcd member, but not from the other coordinators, is replaced after 6 s instead of 2. It stepped down after 6 s before too. A silent leader is replaced as early as before.
 A standby that gets no answer from the leader sends etcd one more request in each campaign.
 
