@@ -20,7 +20,7 @@ No exact test exists for whether a script has changed a stream. The comparison m
 Restarting in every round would need no rule at all, but drops the prefetched batches each time. Only an audited worker with `on_round_start` does it. Without auditors, the comparison decides after that hook.
 
 `set_epoch` has two meanings, a seed and a curriculum's progress. Passing the run's epoch in place of the pass number would repeat an order whenever an epoch has several passes. The script's own call states which it means, so the worker wraps the method to see that call.
-This applies to a map-style dataset and its loader. It also applies to [a call of the script's own sampler at the top of an epoch](bugs/wrong-1054-stale-loader.md). A stream's argument is still the worker's.
+This applies to a map-style dataset and its loader. A sampler's and a stream's argument is still the worker's, since nearly every distributed script calls `sampler.set_epoch` for the shuffle alone.
 
 ## Cost
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import itertools
 import json
 import math
 import multiprocessing
@@ -50,6 +51,8 @@ EXPECTED_DIFFERENCES = {
     ("augmentation_off_in_one_epoch", "audited"): "the script does not replay",
     ("lightning_hook_in_one_epoch", "audited"): "the script does not replay",
     ("lightning_reloaded_loader", "audited"): "the loop changed its loader",
+    # WRONG-1054
+    **dict.fromkeys(itertools.product(("sampler_curriculum", "transformers_sampler_curriculum"), SCENARIOS), "noise"),
     # WRONG-1057
     ("augmentation_off_in_one_epoch", "new-host"): "has noise = [0.25]",
     ("lightning_hook_in_one_epoch", "new-host"): "has noise = [0.25]",

@@ -8,12 +8,12 @@ CASES = {
     "three-kills": [
         "one_cycle",
         "averaged_model",
-        "sampler_curriculum",
+        "clamped_weights",
         "augmentation_off_in_one_epoch",
         "lightning_hook_in_one_epoch",
-        "transformers_sampler_curriculum",
+        "transformers_epoch_callback",
     ],
-    "audited": ["mixed_precision_with_accumulation", "sampler_curriculum"],
+    "audited": ["mixed_precision_with_accumulation", "progressive_augmentation"],
 }
 
 

@@ -19,11 +19,10 @@ Two more cases had the same cause:
 
 Since a later fix, a stream is also reopened if the script changes a class attribute, a global variable or closure that its methods read, or a scalar in an object or dict that it holds.
 
-**A sampler's `set_epoch`.** Keeping the script's last argument had failed audits ([WRONG-1262](wrong-1262-sampler-epoch-fails-audits.md)), because a replay lacks earlier calls. A replay does run the top of its epoch, so a call there now decides all passes of that epoch, and no other call counts.
-Passes of one epoch then have the same order, as they would in plain PyTorch. The samplers of torch and of the frameworks only shuffle, and keep the pass number, as does any sampler in a run of one epoch.
-The Trainer's own call had gone to the generator that replaces its loader, and now reaches the loader.
+**A sampler's `set_epoch`.** Keeping the script's last argument had failed audits ([WRONG-1262](wrong-1262-sampler-epoch-fails-audits.md)), because a replay lacks earlier calls. A second attempt counted only a call at the top of an epoch, which a replay repeats, and only for the script's own sampler classes. It passed the audits, and was undone too: a sampler that draws a subset from that seed then gave 735 distinct samples in place of 6,089, and 88.1% against 94.8% (measured on one machine, 25 passes per epoch).
+One argument is often both a seed and a progress, and the worker sees neither use. Seeds are far more common.
 
-**What stays open.** A sampler gets the pass number in a loop without epochs, or if the script calls a method that it bound before the loop. So does a stream. Passing the script's epoch would need a new pass in each epoch, and a stream whose order ignores that argument would then never get past its first epoch's data. Nothing shows which kind a stream is.
+**What stays open.** A sampler's `set_epoch` gets the pass number. So does a stream's. Passing the script's epoch would need a new pass in each epoch, and a stream whose order ignores that argument would then never get past its first epoch's data. Nothing shows which kind a stream is.
 A stream with `allow_repeats` cannot return to its position, so a change still waits for its next pass. Each has an expected failure.
 
 [The design entry](../loader-changes.md) has the options, the costs and the limits.

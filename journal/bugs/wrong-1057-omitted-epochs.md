@@ -39,17 +39,17 @@ Following the first and the third is impossible. An epoch that ends inside a rou
 The earlier attempts lacked one fact: which epoch the record describes. If it is the restart's own, it has exactly the values that this epoch's first batch had, and no order needs guessing.
 If it is older, the restart observes the recorded objects during its top, and restores only the attributes that the script neither reads nor writes there. For those, both orders give the same result.
 
-The record has the public attributes of the model's modules and of the loader's parts, and the script's variables. A value that is no literal cannot be stored. A restart that lacks a replaced transform, criterion or array of the dataset is refused, with its name.
+The record has what the top of an epoch assigned to the public attributes of the model's modules and of the loader's parts, and to the script's variables. A value that is no literal cannot be stored. A restart is refused, with the name, if its transform or module has other classes or literals than the replaced one.
 
-**Wrong guesses.** I first restored the variables that follow an epoch's batches too. The transfer-learning tutorial would then get `best_acc` back without its best weights, and load the initial ones at its end. So those variables are omitted, and no literal is restored if its owner lacks another recorded value.
+**Wrong guesses.** I first recorded the code after an epoch's batches too, and refused any replaced object of the loader. Both [broke scripts that were right](wrong-1356-restored-settings.md). No literal is restored if the same top gave its owner a value that the restart lacks.
 A variable that the recorded epoch's own top changed is omitted as well, since `first_step = step` can leave it unchanged in a new process.
 
-It costs three searches per epoch, and one test per batch. A search of a BERT with a teacher takes about 7 ms (CPU time, measured on one machine).
+It costs two searches per epoch, and one test per batch. A search of a BERT with a teacher takes about 7 ms (CPU time, measured on one machine).
 
 ## What remains
 
 A worker on a new host has no record, and one that misses a whole epoch never runs its code. A variable, or an attribute that the top reads, is restored only within the recorded epoch.
-A variable's new object, a private attribute, a change inside an array, and a product such as `p *= 0.9` at the top of each epoch are not restored.
+An assignment after an epoch's batches, a variable's new object, a private attribute, an array, and a product such as `p *= 0.9` in each epoch are not restored.
 With auditors, the self-test refuses all scripts whose rounds depend on such a change.
 
-Tests: tests/pytorch/test_epochs.py, test_loader_changes.py, test_loop_record.py and test_epoch_changes.py, and the trainers' tests in tests/frameworks/. The new host and the older record are expected failures.
+Tests: tests/pytorch/test_epochs.py, test_loader_changes.py, test_loop_record.py and test_epoch_changes.py, and the trainers' tests in tests/frameworks/. The new host, the older record and the assignment after the batches are expected failures.

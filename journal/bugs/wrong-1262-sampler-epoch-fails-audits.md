@@ -18,6 +18,6 @@ The fix had also given all passes within one epoch the same order.
 
 ## Cost
 
-A curriculum in a sampler's `set_epoch` was wrong again, until a call at the top of an epoch came to count for that epoch alone.
+A curriculum in a sampler's `set_epoch` is wrong again, which is an expected failure of WRONG-1054.
 
 Test: `test_order_does_not_depend_on_an_earlier_call_of_the_samplers_set_epoch` in tests/pytorch/test_loader_changes.py.

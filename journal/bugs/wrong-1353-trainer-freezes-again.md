@@ -4,6 +4,6 @@ A test of ordinary training scripts found it. A callback that was added after pu
 
 **Cause.** The flags were restored in pullpush's own `on_train_begin`, before that callback ran. Only the Lightning callback restored them again.
 
-**Fix.** The Trainer's first epoch calls `restore_frozen_parameters` too.
+**Fix.** The adapter calls `restore_frozen_parameters` again before the first `on_epoch_begin`.
 
 **Test.** `test_restart_unfreezes_what_a_later_callback_freezes_at_the_start` in tests/frameworks/test_transformers.py.

@@ -146,6 +146,30 @@ def test_restart_unfreezes_what_a_later_callback_freezes_at_the_start(tmp_path):
     assert model.network[0].weight.requires_grad
 
 
+def test_flags_that_on_epoch_begin_assigns_are_recorded_and_not_overridden(tmp_path):
+    """WRONG-1356. The first restart is within epoch 1, and the second has a record from the epoch before its own."""
+    flags = []
+
+    class Freezer(transformers.TrainerCallback):
+        def on_epoch_begin(self, args, state, control, model, **objects):
+            if state.epoch != 1:
+                model.network[0].requires_grad_(state.epoch == 2)
+
+        def on_step_begin(self, args, state, control, model, **objects):
+            flags.append((int(state.epoch), model.network[0].weight.requires_grad))
+
+        def on_epoch_end(self, args, state, control, **objects):
+            if state.epoch == 2:
+                raise Interruption
+
+    with start_cluster(tmp_path / "run", Classifier(), rounds=3, local_steps=3) as cluster:
+        for model in Classifier(2), Classifier():
+            with pytest.raises(Interruption):
+                train(model, tmp_path, cluster.config.path, Freezer)
+        train(Classifier(), tmp_path, cluster.config.path, Freezer)
+    assert set(flags) == {(0, False), (1, False), (2, True)}
+
+
 def test_callback_that_ends_an_epoch_early_is_refused(tmp_path):
     """WRONG-1057"""
 

@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import copy
 import weakref
 from functools import partial
 
@@ -37,7 +36,8 @@ class Samples(Dataset):
 
 def create_model():
     model = nn.Sequential(nn.Linear(1, 1), nn.Dropout(0.5))
-    model.best_accuracy, model.best_state = 0, None
+    model.length, model.history = 4, []
+    model.register_buffer("table", torch.zeros(4), persistent=False)
     return model
 
 
@@ -53,7 +53,6 @@ class Host:
                 raise ConfigError(name)
             self.record = changes.list_stored_changes(), self.epoch
             yield from loader
-            changes.begin_bottom(loader)
 
         with contextlib.closing(EpochChanges(model, *self.record)) as changes:
             for self.epoch in range(self.epoch, 4):  # noqa: B020
@@ -91,13 +90,16 @@ def train(host, run_top=None, run_bottom=None, *, kill_epoch=None, kills_in_top=
     return model, settings
 
 
+AFTER_BATCHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1057: only the top is recorded")
+
+
 def end_augmentation(epoch, model, dataset):
     if epoch == 0:
         model[1].p, dataset.noise, dataset.size = 0.0, 0.0, 64
 
 
 @pytest.mark.parametrize("kills_in_top", [False, True])
-@pytest.mark.parametrize("hook", ["run_top", "run_bottom"])
+@pytest.mark.parametrize("hook", ["run_top", pytest.param("run_bottom", marks=AFTER_BATCHES)])
 def test_attributes_that_one_epoch_assigns_survive_two_restarts(host, hook, kills_in_top):
     hooks = {hook: end_augmentation}
     train(host, **hooks, kill_epoch=2, kills_in_top=kills_in_top)
@@ -129,36 +131,66 @@ def test_restart_runs_the_code_under_a_test_of_an_attribute(host, kills_in_top):
     assert train(host, run_top)[1][2] == (0.5, 0, 32, 2)
 
 
-def test_decay_at_the_bottom_of_each_epoch_continues(host):
-    def run_bottom(_, model, __):
-        model[1].p /= 2
+@pytest.mark.parametrize("hook", ["run_top", "run_bottom"])
+@pytest.mark.parametrize("name", ["cache", "_cache", "table"])
+def test_length_is_not_restored_without_its_cache(host, hook, name):
+    """WRONG-1356. `table` is a buffer."""
+
+    def extend_cache(epoch, model, _):
+        if epoch == 0:
+            model.length = 8
+            setattr(model, name, torch.zeros(8))
+
+    train(host, **{hook: extend_cache}, kill_epoch=2)
+    assert train(host, **{hook: extend_cache})[0].length == 4
+
+
+def test_guard_after_the_batches_runs_again(host):
+    """WRONG-1356"""
+
+    def run_bottom(_, model, dataset):
+        if model.length == 4:
+            model.length, dataset.transforms = 8, []
 
     train(host, None, run_bottom, kill_epoch=2)
-    assert [values[0] for values in train(host, None, run_bottom)[1].values()] == [0.125, 0.0625]
+    assert train(host, None, run_bottom)[1][3][3] == 0
 
 
-def test_best_accuracy_is_not_restored_without_the_best_weights(host):
-    def keep_best(epoch, model, _):
-        if (accuracy := 9 - epoch) > model.best_accuracy:
-            model.best_accuracy, model.best_state = accuracy, copy.deepcopy(model.state_dict())
+def test_list_that_grows_in_each_epoch_prevents_no_restoration(host):
+    def run_top(epoch, model, _):
+        if epoch == 1:
+            model.length = 5
 
-    train(host, None, keep_best, kill_epoch=2)
-    assert train(host, None, keep_best)[0].best_state
+    train(host, run_top, lambda epoch, model, _: model.history.append(epoch), kill_epoch=2)
+    assert train(host, run_top)[0].length == 5
+
+
+@pytest.mark.parametrize("last_probability", [0.5, 0.75])
+def test_restart_is_refused_only_if_its_part_differs_from_the_replaced_one(host, last_probability):
+    """WRONG-1356"""
+
+    def run_top(epoch, model, _):
+        if epoch < 2:
+            model[1] = nn.Dropout([0.25, last_probability][epoch])
+
+    train(host, run_top, kill_epoch=2)
+    with contextlib.nullcontext() if last_probability == 0.5 else pytest.raises(ConfigError, match=r"model\.1"):
+        train(host, run_top)
 
 
 @pytest.mark.parametrize("kills_in_top", [False, True])
 def test_worker_gets_the_values_and_is_refused_without_a_replaced_transform(tmp_path, kills_in_top):
-    def run_top(epoch, _, dataset, is_repeated=False):
+    def run_top(epoch, model, dataset, is_repeated=False):
         if epoch == 1:
-            dataset.noise = 0.0
+            model[1].p = 0.0
         if epoch == 1 or is_repeated:
             dataset.transforms = [abs, abs]
 
     with start_cluster(tmp_path, create_model(), rounds=4, local_steps=2, algorithm=PLAIN_AVERAGE) as cluster:
-        train(path := cluster.config.path, run_top, end_augmentation, kill_epoch=2, kills_in_top=kills_in_top)
+        train(path := cluster.config.path, run_top, kill_epoch=2, kills_in_top=kills_in_top)
         with pytest.raises(ConfigError, match=r"replaced loader\.dataset\.transforms in epoch 1.*`epoch >= N`"):
             train(path, run_top)
-        assert train(path, partial(run_top, is_repeated=True))[1][2] == (0, 0, 64, 2)
+        assert train(path, partial(run_top, is_repeated=True))[1][2] == (0, 0.5, 32, 2)
 
 
 LATER_EPOCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1057: a variable's reads are unknown")
@@ -193,3 +225,10 @@ def test_search_keeps_no_value_alive(host):
         for _ in batches:
             tensor = None
             assert reference() is tensor
+
+
+def test_search_leaves_the_scripts_own_locals(host):
+    """WRONG-1356"""
+    settings = locals()
+    for _, batches in host.iterate_epochs(create_model(), [None]):
+        assert list(batches) and settings["host"] is host

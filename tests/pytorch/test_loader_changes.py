@@ -345,8 +345,8 @@ class CurriculumSampler(DistributedSampler):
         return iter([self.epoch] * 4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1054: a sampler's epoch is the pass number")
 def test_sampler_of_the_script_keeps_the_epoch_that_the_script_sets():
-    """WRONG-1054"""
     loader = DataLoader(VALUES, 1, sampler=CurriculumSampler(VALUES[:4], 1, 0))
     epochs = read_epochs(loader, lambda epoch: loader.sampler.set_epoch(epoch + 10))
     assert [int(batch) for batch in epochs[0] + epochs[1]] == [10] * 6 + [11] * 6
@@ -363,22 +363,10 @@ def test_order_does_not_depend_on_an_earlier_call_of_the_samplers_set_epoch():
     assert read_values(True) == read_values(False)
 
 
-def test_call_of_the_samplers_set_epoch_within_an_epoch_changes_no_later_batch():
-    """WRONG-1262"""
-
-    def read_values(has_call):
-        sampler = CurriculumSampler(VALUES[:4], 1, 0)
-        loader = DataLoader(
-            VALUES, 1, sampler=sampler, collate_fn=lambda batch: (has_call and sampler.set_epoch(65), batch)
-        )
-        return read_epochs(loader, lambda epoch: epoch or sampler.set_epoch(7))
-
-    assert [batch for _, batch in read_values(True)[1]] == [batch for _, batch in read_values(False)[1]]
-
-
-def test_sampler_of_torch_gets_another_seed_in_each_pass():
-    loader = DataLoader(VALUES, 100, sampler=DistributedSampler(VALUES, 1, 0))
-    epochs = read_epochs(loader, loader.sampler.set_epoch)
+@pytest.mark.parametrize("sampler_class", [DistributedSampler, type("OwnSampler", (DistributedSampler,), {})])
+def test_shuffling_sampler_gets_another_seed_in_each_pass(sampler_class):
+    loader = DataLoader(VALUES, 100, sampler=sampler_class(VALUES, 1, 0))
+    epochs = read_epochs(loader, lambda epoch: loader.sampler.set_epoch(epoch))
     assert len({tuple(batch.tolist()) for batch in epochs[0] + epochs[1]}) == 12
 
 

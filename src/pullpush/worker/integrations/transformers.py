@@ -9,7 +9,6 @@ from os import PathLike
 from typing import Any
 
 import transformers
-from torch.utils.data import IterableDataset
 from transformers import Trainer, TrainerControl, TrainerState, TrainingArguments
 from transformers.integrations.integration_utils import get_reporting_integration_callbacks
 
@@ -82,9 +81,11 @@ class TrainerCallback(transformers.TrainerCallback):
         self._patches.callback(self.worker.close)
         self.worker.select_loader(objects["train_dataloader"], batches_per_step=args.gradient_accumulation_steps)
         self._patches.enter_context(replace_attribute(self._trainer, "training_step", self._report_loss))
+        self._patches.enter_context(
+            replace_attribute(self._trainer.callback_handler, "on_epoch_begin", self._begin_epoch)
+        )
         self.worker.begin_epoch()
         self._set_progress(state)
-        state.epoch = math.floor(state.epoch or 0)
 
     def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
@@ -167,6 +168,14 @@ class TrainerCallback(transformers.TrainerCallback):
         names = "model", "trial", "epoch", "ignore_keys_for_eval", "start_time"
         trainer._maybe_log_save_evaluate(trainer._tr_loss, None, **{name: options[name] for name in names})
 
+    def _begin_epoch(self, run_callbacks: Callable[..., Any], *arguments: Any) -> Any:
+        """Makes the callbacks' `on_epoch_begin` the top of the worker's epoch."""
+        assert self.worker is not None
+        if (epoch := self.worker.begin_epoch()) is not None:
+            self._trainer.state.epoch = float(epoch)
+        self.worker.restore_frozen_parameters()  # A later callback's `on_train_begin` may have frozen them again.
+        return run_callbacks(*arguments)
+
     def _run_epoch(self, run_epoch: Callable[..., None], **options: Any) -> None:
         worker = self.worker
         assert worker is not None
@@ -175,11 +184,6 @@ class TrainerCallback(transformers.TrainerCallback):
         if (epoch := worker.begin_epoch()) is None or not worker.prepare_batch():
             self._finish_without_steps(options)
             return
-        worker.restore_frozen_parameters()  # A later callback's `on_train_begin` may have frozen them again.
-        self._trainer.state.epoch = float(epoch)
-        loader = options["train_dataloader"]
-        if self._epoch_count > 1 and hasattr(loader, "set_epoch") and not isinstance(loader.dataset, IterableDataset):
-            loader.set_epoch(epoch)  # The trainer calls it on the generator that replaces `loader`.
         options |= {
             "epoch": epoch,
             "train_dataloader": (worker.take_batch() for _ in itertools.count()),

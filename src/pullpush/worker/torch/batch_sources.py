@@ -16,7 +16,7 @@ from pullpush.errors import ConfigError
 from pullpush.worker.torch.loader_contents import OwnGenerators
 from pullpush.worker.torch.seeded_loader import BatchKey, SeededLoader
 from pullpush.worker.torch.seeding import Purpose, Seeds
-from pullpush.worker.torch.set_epoch_calls import call_set_epoch, is_set_by_script, take_last_call, watch_set_epoch
+from pullpush.worker.torch.set_epoch_calls import call_set_epoch, is_set_by_script, watch_set_epoch
 
 Batch = TypeVar("Batch")
 _Item = TypeVar("_Item", covariant=True)
@@ -33,16 +33,6 @@ class Indexable(Protocol[_Item]):
 Loader = Iterable[Batch] | Indexable[Batch] | Callable[[int], Iterable[Batch]]
 
 UNKNOWN_EPOCH = -1
-_SHUFFLING_PACKAGES = (
-    "accelerate",
-    "lightning",
-    "lightning_fabric",
-    "pytorch_lightning",
-    "timm",
-    "torch",
-    "transformers",
-)
-"""Their samplers use the argument of `set_epoch` only as a seed."""
 
 
 @dataclass
@@ -81,7 +71,6 @@ class BatchSource(ABC):
         self._seeds = seeds
         self._batches_per_step = batches_per_step
         self._sampler_generators = OwnGenerators()
-        self._sampler_calls: dict[int, tuple[tuple[Any, ...], dict[str, Any]] | None] = {}
 
     @abstractmethod
     def locate_position(self, position: int) -> tuple[int, int]:
@@ -105,9 +94,6 @@ class BatchSource(ABC):
         """Makes the next `read_epoch` use the script's loader as it is then, with new loader workers."""
         self.close()
 
-    def adopt_sampler_calls(self) -> None:  # noqa: B027
-        """Makes each pass repeat the script's calls of its samplers' `set_epoch` since this method's last call."""
-
     def _begin_epoch(self, epoch_number: int) -> None:
         components = _list_components(self.loader)
         # A stream's own generator may divide the data among the workers, so it keeps the script's seed.
@@ -117,8 +103,7 @@ class BatchSource(ABC):
         for component in components[2:] if self._is_epoch_set_by_script() else components:
             if _has_set_epoch(component):
                 self._seeds.seed_global_generators(Purpose.EPOCH, epoch_number, 0)
-                arguments, options = self._sampler_calls.get(id(component)) or ((epoch_number,), {})
-                call_set_epoch(component, *arguments, **options)
+                call_set_epoch(component, epoch_number)
 
     def _is_epoch_set_by_script(self) -> bool:
         """Returns whether to leave the epoch of the loader and its dataset alone. A stream's is its position."""
@@ -154,16 +139,8 @@ class _MapStyleSource(BatchSource):
         self._dataset_generators = OwnGenerators()
         self._may_count_epochs = any(map(_may_count_epochs, _list_components(loader)[2:]))
         self._opened_epoch_count = 0
-        self._own_samplers = [
-            sampler
-            for sampler in _list_components(loader)[2:]
-            if type(sampler).__module__.partition(".")[0] not in _SHUFFLING_PACKAGES
-        ]
-        for component in loader, loader.dataset, *self._own_samplers:
-            watch_set_epoch(component)
-
-    def adopt_sampler_calls(self) -> None:
-        self._sampler_calls = {id(sampler): take_last_call(sampler) for sampler in self._own_samplers}
+        watch_set_epoch(loader)
+        watch_set_epoch(loader.dataset)
 
     def locate_position(self, position: int) -> tuple[int, int]:
         # The script's own sampler may go on beyond its length, so `_skip_to_cursor` measures its first epoch.

@@ -51,7 +51,6 @@ class DataOrder:
         self._batches: Generator[Any, None, None] | None = None
         self._stream_settings: StreamSettings | None = None
         """The settings of an open stream, from `end_run_epoch` until the next batch."""
-        self._is_at_epoch_top = False
 
     @property
     def position(self) -> int:
@@ -131,9 +130,6 @@ class DataOrder:
                 "the loop continued after its loader raised an exception, which an auditor's replay might not get; in "
                 "an audited run, let the script exit so that it is restarted, or handle the error inside the dataset"
             )
-        if self._is_at_epoch_top:
-            self._source.adopt_sampler_calls()
-            self._is_at_epoch_top = False
         if self._stream_settings:
             if self._stream_settings.has_changed():
                 self._restart_source()
@@ -156,12 +152,6 @@ class DataOrder:
             if not self._source.is_indexed:
                 cursor.epoch = UNKNOWN_EPOCH
             raise
-
-    def begin_run_epoch(self) -> None:
-        """Call before the top of an epoch. Only a sampler's `set_epoch` call there stays, as a replay repeats it."""
-        assert self._source is not None
-        self._source.adopt_sampler_calls()
-        self._is_at_epoch_top = True
 
     def end_run_epoch(self) -> None:
         """Call when an epoch of the script's loop ends. The next batch comes from the loader as it is by then.

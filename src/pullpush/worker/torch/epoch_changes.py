@@ -1,7 +1,7 @@
 """Repeats or refuses the assignments of the epochs that a restart skips. See journal/loader-changes.md.
 
-The top of an epoch is the script's code before its first batch, and the bottom is that after its last. A restart runs
-the top of its own epoch on the initial values, and only then gets the recorded ones, so no guard misses its condition.
+The top of an epoch is the script's code before its first batch. A restart runs the top of its own epoch on the initial
+values, and only then gets the recorded ones, so no guard there misses its condition.
 """
 
 import ast
@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 from torch import nn
 
+from pullpush.files import compute_hash
 from pullpush.worker.torch.script_settings import Setting, list_script_frames, read_settings
 
 _HEAP_TYPE_FLAG = 1 << 9
@@ -20,18 +21,17 @@ _IMMUTABLE_TYPE_FLAG = 1 << 8
 
 
 class Change(msgspec.Struct, frozen=True):
-    """The last assignment of a setting between two epochs."""
+    """The last assignment of a setting at the top of an epoch."""
 
     epoch: int
-    """The epoch whose top or bottom made the assignment."""
     literal: str | None
     """See `Setting.literal`. None if the value cannot be stored."""
-    is_required: bool = False
-    """Whether the batches or the forward pass use the value, so that a restart must not continue without it."""
+    structure: str = ""
+    """For a part of the model or the loader: the digest of its classes and literals, which a restart must have too."""
 
 
 class EpochChanges:
-    """Call `begin_top`, `finish_top` and `begin_bottom` in turn. `changes` has what earlier processes recorded."""
+    """Call `begin_top` and `finish_top` in turn. `changes` has what earlier processes recorded."""
 
     def __init__(self, model: nn.Module, changes: Mapping[str, Change], recorded_epoch: int | None) -> None:
         self.changes = dict(changes)
@@ -53,10 +53,10 @@ class EpochChanges:
         self._frames, self._settings = [], {}
 
     def begin_top(self, epoch: int, loader: object) -> None:
-        """Records the assignments of the previous bottom, except to variables, which mostly hold its metrics."""
+        """Forgets the settings that any code has changed since the previous top, such as counters and metrics."""
         self._frames = list_script_frames()
-        previous = self._settings
-        changed_names = self._update_settings(loader)
+        for name in self._update_settings(loader):
+            self.changes.pop(name, None)
         if self._epoch is None:
             self._initial_values = {name: setting.value for name, setting in self._settings.items()}
             if (
@@ -64,15 +64,10 @@ class EpochChanges:
             ):  # The run has returned to an earlier round.
                 self.changes = {}
             self._observe_owners([setting.owner for setting in self._locate_changes().values()])
-        else:
-            for name in changed_names:
-                self.changes.pop(name, None)
-                if (setting := self._settings[name]).root != "script":
-                    self._record_change(name, previous, Change(self._epoch, setting.literal))
         self._epoch = epoch
 
     def finish_top(self, loader: object) -> str | None:
-        """Records the top's assignments. Returns the name of a required setting that this restart lacks, if any."""
+        """Records the top's assignments. Returns the name of a replaced part that this restart lacks, if any."""
         assert self._epoch is not None
         self._patches.close()
         previous = self._settings
@@ -83,16 +78,13 @@ class EpochChanges:
             self._update_settings(loader)
             self._recorded_epoch = None
         for name in changed_names:
-            setting, was_set = self._settings[name], name in previous and previous[name].literal != "None"
-            is_data = setting.root == "loader" and was_set  # An attribute that was None may be a lazy cache.
-            is_required = setting.root != "script" and (is_data or setting.is_component)
-            self._record_change(name, previous, Change(self._epoch, setting.literal, is_required))
+            setting = self._settings[name]
+            if (setting.root == "script" and name not in previous) or setting.value == self._initial_values.get(name):
+                self.changes.pop(name, None)
+            else:
+                is_part = setting.root != "script" and setting.component_names
+                self.changes[name] = Change(self._epoch, setting.literal, self._hash_structure(name) if is_part else "")
         return None
-
-    def begin_bottom(self, loader: object) -> None:
-        """Forgets the settings that the batches have changed, such as counters."""
-        for name in self._update_settings(loader):
-            self.changes.pop(name, None)
 
     def list_stored_changes(self) -> dict[str, Change]:
         """Omits the variables that the current top assigned, such as the epoch's number, since a restart repeats it."""
@@ -115,13 +107,13 @@ class EpochChanges:
                 del self.changes[name]
         return changed_names
 
-    def _record_change(self, name: str, previous: Mapping[str, Setting], change: Change) -> None:
-        setting = self._settings[name]
-        is_new_variable = setting.root == "script" and name not in previous
-        if is_new_variable or setting.value == self._initial_values.get(name):
-            self.changes.pop(name, None)
-        else:
-            self.changes[name] = change
+    def _hash_structure(self, name: str) -> str:
+        parts = [
+            (other.removeprefix(name), setting.literal, setting.component_names)
+            for other, setting in self._settings.items()
+            if (other == name or other.startswith((f"{name}.", f"{name}["))) and not setting.key.startswith("_")
+        ]
+        return compute_hash(msgspec.json.encode(parts))
 
     def _restore_changes(self, changed_names: list[str]) -> str | None:
         """Restores the recorded settings that this top has not assigned.
@@ -137,13 +129,14 @@ class EpochChanges:
             if name not in changed_names and access not in self._writes and (is_same_epoch or is_unread):
                 stale[name] = setting
         self.changes = {name: self.changes[name] for name in stale}
-        missing_names = [name for name, change in self.changes.items() if change.literal is None]
-        # A literal may describe another member of its owner, as the best accuracy describes the best weights.
-        incomplete_ids = {id(stale[name].owner) for name in missing_names}
+        missing = {name: change for name, change in self.changes.items() if change.literal is None}
+        # A literal may describe a member that the same top gave its owner, as a length describes a cache.
+        incomplete = {(id(stale[name].owner), change.epoch) for name, change in missing.items()}
         for name, change in self.changes.items():
-            if change.literal is not None and id(stale[name].owner) not in incomplete_ids:
+            if change.literal is not None and (id(stale[name].owner), change.epoch) not in incomplete:
                 stale[name].assign_value(ast.literal_eval(change.literal))
-        return next((name for name in missing_names if self.changes[name].is_required), None)
+        parts = {name: change.structure for name, change in missing.items() if change.structure}
+        return next((name for name, structure in parts.items() if structure != self._hash_structure(name)), None)
 
     def _locate_changes(self) -> dict[str, Setting]:
         """Returns the setting of each change whose owner exists. The owner may lack the attribute so far."""

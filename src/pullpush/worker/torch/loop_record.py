@@ -66,7 +66,6 @@ class LoopRecord:
         self._has_taken_batch = False
         self._top_epoch: int | None = None
         """The epoch from `begin_epoch` until its first batch."""
-        self._is_within_epoch = False
         self._bounds.by_name = {name: (float(lower), float(upper)) for name, (lower, upper) in newest.bounds.items()}
 
     def restore_flags(self, schedule_round: int, epoch: int | None) -> None:
@@ -101,7 +100,7 @@ class LoopRecord:
             )
             record_error(error)  # A trainer's loop receives it.
             raise error
-        self._top_epoch, self._is_within_epoch = None, True
+        self._top_epoch = None
         if is_first and epoch == self._facts.epoch:
             self._assign_flags(
                 _select_unchanged(self._facts.requires_grad, self._read_flags(), self._flags),
@@ -109,12 +108,6 @@ class LoopRecord:
             )
         facts = replace(self._record_flags(schedule_round), changes=self._epoch_changes.list_stored_changes())
         self._store_facts(replace(facts, epoch=epoch if facts.requires_grad or facts.changes else None))
-
-    def finish_epoch(self) -> None:
-        """Call before the script's code that follows an epoch's batches."""
-        if self._is_within_epoch:
-            self._epoch_changes.begin_bottom(self._data.loader)
-        self._is_within_epoch = False
 
     def record_round(self, schedule_round: int) -> None:
         """Call after a round's steps. Raises ConfigError if an earlier process trained a parameter that this lacks."""

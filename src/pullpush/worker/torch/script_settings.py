@@ -7,7 +7,7 @@ import math
 import sys
 import sysconfig
 from collections.abc import Iterable, Iterator
-from types import CodeType, FrameType, ModuleType, NoneType, SimpleNamespace
+from types import CodeType, FrameType, FunctionType, ModuleType, NoneType, SimpleNamespace
 from typing import Any, Literal, NamedTuple
 
 from torch import nn
@@ -15,6 +15,7 @@ from torch.utils.data import Dataset, Sampler
 
 _LIBRARY_PATHS = (*map(sysconfig.get_path, ("stdlib", "purelib", "platlib")), "<frozen")
 _PACKAGE = __name__.partition(".")[0]
+_MODULE_ATTRIBUTES = frozenset(vars(nn.Module()))
 _MAX_LITERAL_LENGTH = 256
 """The most items or characters of a stored value, or of a searched dict. It bounds the record's size and the time."""
 
@@ -28,8 +29,8 @@ class Setting(NamedTuple):
     owner: Any
     key: str
     value: object
-    is_component: bool
-    """Whether the value is a dataset, a sampler, a callable, or a list of them."""
+    component_names: tuple[str, ...]
+    """The class's or function's name, if the value is a dataset, a sampler or a callable, or each of a list's."""
 
     @property
     def literal(self) -> str | None:
@@ -64,7 +65,7 @@ def list_script_frames() -> list[FrameType]:
 
 
 def read_settings(model: nn.Module, loader: object, frames: Iterable[FrameType]) -> dict[str, Setting]:
-    """Returns the public attributes of the model's modules and the loader's parts, and the variables of `frames`.
+    """Returns the attributes of the model's modules and the loader's parts, and the variables of `frames`.
 
     It includes the members of a variable that is a dict, a namespace, a callable or an instance of the script's class.
     """
@@ -77,8 +78,12 @@ def read_settings(model: nn.Module, loader: object, frames: Iterable[FrameType])
                 continue
             known_ids.add(id(owner))
             for key, value in _generate_members(owner):
+                if key.startswith("_"):  # It is only compared, since it may belong with a public attribute.
+                    settings[f"{path}.{key}"] = Setting(root, owner, key, [_describe_value(value, [])], ())
+                    continue
                 parts = _list_components(value)
-                settings[f"{path}.{key}"] = Setting(root, owner, key, _describe_value(value, parts), bool(parts))
+                names = tuple((part if type(part) is FunctionType else type(part)).__qualname__ for _, part in parts)
+                settings[f"{path}.{key}"] = Setting(root, owner, key, _describe_value(value, parts), names)
                 pending += [(f"{path}.{key}{suffix}", part) for suffix, part in parts]
                 if root == "script" and id(owner) in scope_ids and _holds_settings(value):
                     pending.append((f"{path}.{key}", value))
@@ -96,8 +101,10 @@ def _generate_members(owner: Any) -> Iterator[tuple[str, Any]]:
     """Runs none of the script's code. A module's mode is excluded, since each validation changes it."""
     if type(owner) is FrameType:
         members = dict(variables := owner.f_locals)
-        for name in owner.f_code.co_varnames if type(variables) is dict else ():
-            variables.pop(name, None)  # The frame would keep this copy, and so an old batch, until the next epoch.
+        # The frame would keep this copy, and so an old batch. A fourth reference is the script's own `locals()`.
+        if type(variables) is dict and sys.getrefcount(variables) <= 3:
+            for name in owner.f_code.co_varnames:
+                variables.pop(name, None)
     elif type(owner) is dict:
         members = dict(owner)
     else:
@@ -106,10 +113,10 @@ def _generate_members(owner: Any) -> Iterator[tuple[str, Any]]:
         except (AttributeError, TypeError):
             return
         if issubclass(type(owner), nn.Module):
-            members |= members.get("_modules", {})
-            members.pop("training", None)
+            own = {key: value for key, value in members.items() if key not in _MODULE_ATTRIBUTES}
+            members = own | members.get("_modules", {}) | members.get("_buffers", {})
     for key, value in members.items():
-        if type(key) is str and not key.startswith("_") and "." not in key:
+        if type(key) is str and not key.startswith("__") and "." not in key:
             yield key, value
 
 

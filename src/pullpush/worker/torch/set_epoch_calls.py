@@ -1,4 +1,4 @@
-"""Notes whether the script itself calls `set_epoch` of a loader, a dataset or a sampler, as for a curriculum."""
+"""Notes whether the script itself calls `set_epoch` of a loader or a dataset, as it does for a curriculum."""
 
 import contextlib
 import functools
@@ -8,13 +8,10 @@ from collections.abc import Iterator
 from contextvars import ContextVar
 from typing import Any
 
-from torch.utils.weak import WeakIdKeyDictionary
-
 from pullpush.worker.torch.loader_contents import LoaderSettings
 
 _is_own_call = ContextVar("is_own_call", default=False)
-_last_calls = WeakIdKeyDictionary()
-"""The positional and the keyword arguments of the script's last call, by object."""
+_called_objects: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 _wrappers: weakref.WeakSet[Any] = weakref.WeakSet()
 _stream_settings: weakref.WeakValueDictionary[int, "StreamSettings"] = weakref.WeakValueDictionary()
 
@@ -54,7 +51,7 @@ def watch_set_epoch(component: object) -> None:
     def set_epoch(self: object, *arguments: Any, **options: Any) -> Any:
         if not _is_own_call.get():
             with contextlib.suppress(TypeError):  # A class with `__slots__` may have no weak references.
-                _last_calls[self] = arguments, options
+                _called_objects[id(self)] = self
         settings = _stream_settings.get(id(self))
         with settings.ignore_changes() if settings else contextlib.nullcontext():
             return method(self, *arguments, **options)
@@ -65,18 +62,13 @@ def watch_set_epoch(component: object) -> None:
 
 def is_set_by_script(component: object) -> bool:
     """Returns whether the script has called `component.set_epoch` since `watch_set_epoch`."""
-    return component in _last_calls
+    return id(component) in _called_objects
 
 
-def take_last_call(component: object) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
-    """Returns the arguments of the script's last call of `component.set_epoch`, and forgets that call."""
-    return _last_calls.pop(component) if is_set_by_script(component) else None
-
-
-def call_set_epoch(component: Any, *arguments: Any, **options: Any) -> None:
+def call_set_epoch(component: Any, epoch: int) -> None:
     """Calls `component.set_epoch` on the worker's behalf."""
     token = _is_own_call.set(True)
     try:
-        component.set_epoch(*arguments, **options)
+        component.set_epoch(epoch)
     finally:
         _is_own_call.reset(token)

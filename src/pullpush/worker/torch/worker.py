@@ -290,8 +290,6 @@ class Worker:
         schedule_round = self.round.schedule_round
         self._local_round.pause(is_repeated=schedule_round not in self._length.list_epoch_starts())
         self._epoch = self._length.locate(schedule_round, "epoch")
-        if self._length.epochs > 1:  # In a run of one epoch, a sampler's epoch can only be a seed.
-            self._data.begin_run_epoch()
         if self._loop_record:
             self._loop_record.begin_epoch(self._epoch)
         return self._epoch
@@ -303,8 +301,6 @@ class Worker:
             if self._epoch not in (None, self._length.locate(current.schedule_round, "epoch")):
                 self._local_round.pause()
                 self._data.end_run_epoch()
-                if self._loop_record:
-                    self._loop_record.finish_epoch()
                 break
             if self._local_round.needs_batch(self._driver.is_round_over):
                 self._is_within_epoch = self._epoch is not None
