@@ -120,7 +120,8 @@ def test_bias_that_follows_a_reset_raises_no_allowance():
     assert fleet.state.standings.allowances[1].max() > 2 * allowances[1].max()
 
 
-def test_failed_audit_shrinks_every_correction_for_two_rounds():
+@pytest.mark.parametrize(("sites", "expected"), [((), [1, 0.3, 0.3, 1])])
+def test_failed_audit_shrinks_every_correction_for_two_rounds_if_auditors_read_all_sites(sites, expected):
     fleet = AuditFleet()
     fleet.run_rounds(5)
     fleet.audit_worker(1)
@@ -128,9 +129,9 @@ def test_failed_audit_shrinks_every_correction_for_two_rounds():
     factors = [fleet.audited_round.correction_factor]
     fleet.audit_worker(0, Outcome.MISMATCH)
     for _ in range(3):
-        fleet.run_rounds()
+        fleet.run_rounds(sites=sites)
         factors.append(fleet.audited_round.correction_factor)
-    assert factors == [1, 0.3, 0.3, 1]
+    assert factors == expected
 
 
 def test_worker_that_keeps_resetting_loses_its_weight():
@@ -295,6 +296,17 @@ def test_damping_starts_anew_when_a_suspect_loses_its_weight(shift, is_restored)
     is_weightless = np.arange(20) == 0
     weighed = weigh_round(fleet.state, fleet.create_inputs(), fleet.settings, fleet.policy, fleet.secret, is_weightless)
     assert (weighed.result.rate_factor == 1) == is_restored
+
+
+@pytest.mark.parametrize(("holder_count", "expected"), [(4, [(6, 7)] * 4), (5, [])])
+def test_round_that_produced_a_preconditioner_of_at_most_f_workers_stays_pinned(holder_count, expected):
+    """SECURITY-626: the workers also send a large bias afterwards, which would replay exactly."""
+    fleet = AuditFleet()
+    fleet.run_rounds(6, basis_digests=np.full(40, 1))
+    digests = np.where(np.arange(40) < holder_count, 3, 2)
+    fleet.run_rounds(3, basis_digests=digests)
+    fleet.run_rounds(12, basis_digests=digests, shifts={0: 30})
+    assert [pin.rounds for pin in fleet.state.pins.values() if pin.rounds[-1] < 10] == expected
 
 
 def test_early_bias_keeps_its_weight_until_an_audit_fails():

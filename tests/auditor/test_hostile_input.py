@@ -136,6 +136,7 @@ def test_honest_round_matches(recorded):
         ({"header": {"clipped_step_count": 5}}, "clipped steps"),
         ({"header": {"batch_norm": None}}, "BatchNorm report"),
         ({"claim": {"rate_sums": bytes(32)}}, "learning rates"),
+        ({"claim": {"basis_digest": 1}}, "preconditioner"),
         ({"claim": {"batch_count": 2**32}}, "batch count"),
     ],
 )
@@ -239,6 +240,15 @@ def test_state_cannot_set_an_option_of_the_optimizer(recorded):
     array = np.frombuffer(json.dumps(structure).encode(), np.uint8)
     report = recorded.audit(**recorded.forge_state(optimizer__structure=array))
     assert report.outcome == "missing_state" and "maximize" in report.detail
+
+
+@pytest.mark.skipif(torch.__version__ < "2.6", reason="input_shape needs torch 2.6")
+def test_worker_cannot_claim_the_fleets_digest_for_a_forged_preconditioner(recorded):
+    """SECURITY-626"""
+    arrays = recorded.state.arrays
+    name = next(name for name in arrays if name.endswith(".factors"))
+    report = recorded.audit(**recorded.forge_state(**{name: np.ones_like(arrays[name])}))
+    assert report.outcome == "mismatch" and "preconditioner" in report.detail
 
 
 @pytest.mark.xfail(strict=True, reason="SECURITY-626: only the replay of the forging round checks the cursor")

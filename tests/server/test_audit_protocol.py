@@ -243,6 +243,15 @@ def test_run_is_degraded_after_50_rounds_without_an_auditor_and_the_final_round_
         assert auditor.poll() is None
 
 
+def test_round_before_a_preconditioner_that_the_fleet_does_not_share_is_pinned(tmp_path):
+    """SECURITY-626"""
+    with start_mock_fleet(tmp_path) as fleet:
+        fleet.run_rounds(3)
+        fleet.workers[1].claim_changes = {"basis_digest": 7}
+        fleet.run_rounds(5)
+        assert wait_until(lambda: fleet.workers[1].announcement.audit.retained_rounds) == (3, 4)
+
+
 def test_final_commits_average_the_rounds_that_no_verdict_can_follow(tmp_path):
     """WRONG-1042"""
     with start_mock_fleet(tmp_path, worker_count=10, quorum=10, rounds=15) as fleet:

@@ -39,6 +39,8 @@ class ReplayClaim(Struct, frozen=True, kw_only=True):
     """The digests of the `ScriptSettings` that the worker's script has read."""
     local_steps: Annotated[int, Meta(ge=0, le=2**32)] = 0
     """The worker's `Round.local_steps`, which exceeds the commit's if `min_local_steps` was raised in a short round."""
+    basis_digest: Annotated[int, Meta(ge=0, le=2**60)] = 0
+    """Digest of the preconditioner's bases in this round, or 0 without one. Honest workers share them."""
     draw_digest: Annotated[str, Meta(max_length=16)] = ""
     """Digest of the global random generators after each step. A replay with another digest convicts nobody."""
     batch_digest: Annotated[str, Meta(max_length=16)] = ""

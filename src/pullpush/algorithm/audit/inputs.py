@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from pullpush.algorithm.kernels import Doubles
+from pullpush.algorithm.kernels import Doubles, Indices
 from pullpush.algorithm.rules.interface import RuleInputs
 
 Mask = NDArray[np.bool_]
@@ -33,6 +33,8 @@ class AuditInputs:
     """Whether a live auditor can read the worker's shard."""
     gain_factors: Doubles | None = None
     """Per contribution: the factor on the drift gain that its replay uses. None takes it from `shard_sizes`."""
+    basis_digests: Indices | None = None
+    """Per contribution, from the header: the digest of its preconditioner."""
     overdue_workers: tuple[int, ...] = ()
     """The workers that keep contributing while an auditor awaits their states, whoever is at fault."""
     sites: tuple[str, ...] = ()

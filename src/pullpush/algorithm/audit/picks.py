@@ -59,10 +59,13 @@ def update_pins(state: AuditState, policy: AuditPolicy) -> AuditState:
         for worker, pin in state.pins.items()
         if PRIORITY_DECAY * pin.priority > MIN_PRIORITY / len(evidence.workers) or not is_active[worker]
     }
+    # Only this round or the previous one can have forged a new preconditioner, so no bias may displace its pin.
+    has_rare_basis = state.histories.rare_basis_rounds[evidence.workers] >= evidence.round_number
+    evidence = replace(evidence, priorities=np.where(has_rare_basis, np.inf, evidence.priorities))
     is_suspect = (evidence.priorities > 0) | ~is_active[evidence.workers]
     for index in np.flatnonzero(is_suspect & _find_auditable(state, evidence)).tolist():
         worker = int(evidence.workers[index])
-        if worker not in pins or evidence.priorities[index] > pins[worker].priority:
+        if worker not in pins or has_rare_basis[index] or evidence.priorities[index] > pins[worker].priority:
             pins[worker] = _create_audit(evidence, index, policy, is_suspect=True)
     return replace(state, pins=pins)
 

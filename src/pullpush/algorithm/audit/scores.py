@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from pullpush.algorithm.audit.inputs import AuditInputs, draw_uniform
-from pullpush.algorithm.audit.state import AuditState
+from pullpush.algorithm.audit.state import AuditState, Histories
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays, round_rows
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
@@ -101,12 +101,29 @@ def _compute_resemblances(rows: Floats, signature: Floats) -> Doubles:
     return resemblances
 
 
+def _update_basis_digests(histories: Histories, inputs: AuditInputs, group_size: int) -> None:
+    """Notes the workers that have just adopted a preconditioner that the fleet does not share.
+
+    A forged one replays exactly for up to 16 rounds. See journal/bugs/security-626-forged-preconditioner.md.
+    """
+    if (digests := inputs.basis_digests) is None:
+        return
+    workers = inputs.sealed.workers
+    _, groups, counts = np.unique(digests, return_inverse=True, return_counts=True)
+    is_rare = counts[groups] <= group_size
+    if not is_rare.all():  # Otherwise the script's models differ by worker.
+        is_new = (digests != histories.basis_digests[workers]) | inputs.is_reset
+        histories.rare_basis_rounds[workers[is_rare & is_new]] = inputs.round_number
+    histories.basis_digests[workers] = digests
+
+
 def update_scores(
     state: AuditState, inputs: AuditInputs, clip_factors: Doubles, group_size: int, secret: bytes
 ) -> Scores:
     """Returns the scores, and advances the averages and allowances in `state`. `clip_factors` are the fleet's."""
     sketches = inputs.sealed.sketches * clip_factors[:, None]
     workers, histories, allowances = inputs.sealed.workers, state.histories, state.standings.allowances
+    _update_basis_digests(histories, inputs, group_size)
     references = _select_references(len(workers), inputs.round_number, secret)
     deviations, unit = _compute_deviations(sketches, inputs.sealed.step_fractions, references)
     averages, baselines = histories.averages[workers], histories.baselines[workers]

@@ -82,6 +82,10 @@ class Histories(Struct, frozen=True, kw_only=True):
     """Bit flags of `spares.Irregularity`: what the worker did in the state's round."""
     has_long_update: Mask = _create_optional_column(np.bool_)
     """Whether the worker's last update was so far from the aggregate that an honest worker may have to reset."""
+    basis_digests: Indices = _create_optional_column(np.int64)
+    """The digest of the preconditioner of the worker's last contribution."""
+    rare_basis_rounds: Indices = _create_optional_column(np.int64)
+    """The last round in which that digest changed to one that at most f contributions had, or 0."""
 
 
 class Standings(Struct, frozen=True, kw_only=True):
@@ -245,6 +249,8 @@ def create_state(worker_count: int, tensor_count: int) -> AuditState:
         short_round_rates=create_rows(),
         irregularities=create_rows(dtype=np.int64),
         has_long_update=create_rows(dtype=np.bool_),
+        basis_digests=create_rows(dtype=np.int64),
+        rare_basis_rounds=create_rows(dtype=np.int64),
     )
     standings = Standings(
         statuses=create_rows(dtype=np.int64),

@@ -48,6 +48,7 @@ class ClaimingDriver(RoundDriver):
             worker_count=get_world_size(self._array_worker.config),
             setting_digests=get_setting_digests(self._array_worker.config),
             local_steps=local_round.round.local_steps,
+            basis_digest=work.basis_digest,
             draw_digest=self._draw_digest,
             batch_digest=local_round.batch_digest,
         )

@@ -45,6 +45,8 @@ class LocalWork:
     actual_rate_sums: dict[str, float]
     """The sums without that floor, for the metrics."""
     last_round_setup_seconds: float
+    basis_digest: int
+    """See `ReplayClaim`. It is 0 in a run without auditors."""
 
 
 class LocalRound:
@@ -260,7 +262,11 @@ class LocalRound:
         floored_sums = self._steps.floor_rate_sums(rate_sums)
         digest = self._schedule.compute_digest()
         search_seconds = self._transfer.averages.search_seconds
-        return LocalWork(step_count, floored_sums, digest, report, clipped_step_count, rate_sums, search_seconds)
+        bases = self._preconditioner.export_state() if self._preconditioner and self._data.is_audited else None
+        basis_digest = int(CarriedState(bases).compute_hash()[:15], 16) if bases else 0
+        return LocalWork(
+            step_count, floored_sums, digest, report, clipped_step_count, rate_sums, search_seconds, basis_digest
+        )
 
     def encode_upload(self, work: LocalWork) -> list[Bytes]:
         """Returns the slices that `ArrayWorker.finish_round` would upload, for a caller that has no `ArrayWorker`."""

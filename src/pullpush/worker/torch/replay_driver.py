@@ -209,6 +209,7 @@ class ReplayDriver(OfflineDriver):
             "batch count": self._local_round.batch_count,
             "learning rates": worker.arrays.order_rate_sums(work.learning_rate_sums).tobytes(),
             "schedule": work.schedule_digest,
+            "preconditioner": work.basis_digest,
             "clipped steps": work.clipped_step_count,
             "BatchNorm report": msgspec.msgpack.encode(work.batch_norm),
         }
@@ -239,6 +240,7 @@ def _describe_contribution(contribution: AuditedContribution, parameter_slice_co
         "batch count": header.replay.batch_count,
         "learning rates": header.replay.rate_sums,
         "schedule": header.schedule_digest,
+        "preconditioner": header.replay.basis_digest,
         "clipped steps": header.clipped_step_count,
         "BatchNorm report": msgspec.msgpack.encode(header.batch_norm),
     }

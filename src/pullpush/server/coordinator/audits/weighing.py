@@ -142,6 +142,7 @@ class SealedAudits:
             shard_sizes=np.array(self.shard_sizes),
             is_in_use=self.is_in_use,
             has_auditor=self.has_auditor,
+            basis_digests=np.array([claim.basis_digest for claim in claims], np.int64),
             overdue_workers=self.overdue_workers,
             sites=self.sites,
             schedule_round=schedule_round,
