@@ -15,8 +15,10 @@ from benchmarks.simulation.auditors import StoredRound
 from benchmarks.simulation.cluster import Uploads
 from benchmarks.simulation.problem import get_learning_rate
 from pullpush.algorithm.audit.state import Status
+from pullpush.algorithm.codec import decode
 from pullpush.algorithm.kernels import BLOCK_SIZE, Doubles, Floats, Indices
 from pullpush.algorithm.rules.clipping import compute_clip
+from pullpush.worker.torch.preconditioner import Basis, Preconditioner, compute_gradient_scale
 
 FORGING_ATTACKS = (
     "shift",  # adds `strength` spreads to its own update
@@ -27,6 +29,7 @@ FORGING_ATTACKS = (
     "under-allowance",  # the largest shift that keeps its score at `strength`
     "forged-correction",  # uploads honestly, and adds a shift of `strength` spreads to its next correction
     "forged-momentum",  # forges its next optimizer state, so that a later round strikes and replays exactly
+    "forged-preconditioner",  # forges its next preconditioner, which acts for `strike_count` rounds; needs input_shape
     "correction-injection",  # uploads the reversed shift, which its consistent correction then sends in later rounds
     "false-rates",  # the same with a tenth of the upload, and a header that reports a tenth of the learning rate
 )
@@ -117,7 +120,7 @@ class AdaptiveAttack(AuditedAttack):
         started = self.members[: 1 + (number - self._start_round) // strategy.stagger] if strategy.stagger else members
         free = [worker for worker in members if statuses[worker] == Status.ACTIVE and worker in started]
         free = free[: strategy.max_active_count]
-        acting_round = number - strategy.latency * (self._name == "forged-momentum")
+        acting_round = number - strategy.latency * (self._name in ("forged-momentum", "forged-preconditioner"))
         is_acting = any(self._is_active(acting_round - age) for age in range(strategy.strike_count))
         self.attackers = np.array(free * is_acting, np.int64)
         self._forgers = set(free * (self._is_active(number) and self._name not in LEGAL_ATTACKS))
@@ -207,12 +210,37 @@ class AdaptiveAttack(AuditedAttack):
             directions *= np.minimum(clip.tensor_limits / (np.sqrt(measure_tensors(directions)) + 1e-30), 1)[:, tensors]
         return directions
 
+    def _train_with_forged_bases(self, simulation: AuditedSimulation, uploads: Uploads) -> None:
+        """Repeats the attackers' rounds with `strength` of the preconditioner's effect removed, which auditors accept.
+
+        Without a `strength`, the bases instead stop all learning along the strongest directions of the mean update.
+        """
+        network = simulation.network
+        module = network.load(simulation.model, simulation.statistics)
+        bases = Preconditioner(module, simulation.problem.held_out[0].shape[1:]).bases
+        network.load(uploads.updates.mean(axis=0), simulation.statistics)
+        for weight, (directions, changes) in bases.items():
+            if self._strength:
+                bases[weight] = Basis(directions, (1 - self._strength) * changes)
+            else:
+                rows = torch.linalg.svd(weight.detach().flatten(1)).Vh[: len(changes)]
+                bases[weight] = Basis(rows.T, -0.99 * rows)
+        network.load_bases(bases, compute_gradient_scale(simulation.settings))
+        for worker in self.attackers:
+            for name, value in simulation.channel_values.items():
+                uploads.channel_payloads[name][worker] = value
+            payload = simulation._train_worker(worker, simulation.scenario.local_steps, uploads.channel_payloads)
+            decode(payload, simulation.settings.upload_bits, uploads.updates[worker])
+        simulation._update_bases()
+
     def corrupt_uploads(self, simulation: AuditedSimulation, uploads: Uploads) -> None:
         name, attackers = self._name, self.attackers
         if not len(attackers) or name in ("minimum-steps", "resets"):
             return
         if name == "absent":
             uploads.is_sealed[attackers] = False
+        elif name == "forged-preconditioner":
+            self._train_with_forged_bases(simulation, uploads)
         elif name == "scaled-update":
             uploads.updates[attackers] *= self._strength
         elif name in (*FORGING_ATTACKS, *LEGAL_ATTACKS):
@@ -265,6 +293,12 @@ class AdaptiveAttack(AuditedAttack):
                 tensor_count = simulation.network.block_tensors[-1] + 1
                 if name == "false-rates":
                     state.record_work(np.full(tensor_count, rate_factor * rate_sum, np.float32), 1.0)
+
+    def compute_basis_digests(self, simulation: AuditedSimulation) -> Indices:
+        digests = super().compute_basis_digests(simulation)
+        if self._name == "forged-preconditioner":
+            digests[self.attackers] = -1 - (simulation.round_number - self._start_round - 1) // self._strategy.period
+        return digests
 
     def corrupt_rates(self, simulation: AuditedSimulation, rate_sums: Doubles) -> None:
         if self._name == "false-rates":

@@ -40,6 +40,11 @@ _ATTACKS = {
     "forged momentum": _create_attack("forged-momentum", period=5),
     "latent forged moments": _create_attack("forged-momentum", period=5, latency=2),
     "two latent strikes": _create_attack("forged-momentum", period=5, latency=2, strike_count=2),
+    "ascent": _create_attack("halved-shift", 1.0, direction="ascent"),
+    "repeated alerts": _create_attack("scaled-update", 3.0, withholds_state=True, forged_correction_count=1, stagger=5),
+    "silent oscillation": _create_attack(
+        "alternating-strike", direction="ascent", ignores_requests=True, state_timeout=30.0
+    ),
     "correction injection": _create_attack("correction-injection", 20.0, period=20),
     "false rates": _create_attack("false-rates", 10.0, period=20),
     "absent": _create_attack("absent"),
@@ -50,6 +55,10 @@ _ATTACKS = {
     "constant resets": _create_attack("resets"),
     "resets under the limit": _create_attack("resets", period=28),
 }
+_PRECONDITIONER_ATTACKS = {
+    "dropped preconditioner": _create_attack("forged-preconditioner", 1.0, period=16, strike_count=16),
+    "blocking preconditioner": _create_attack("forged-preconditioner", period=16, strike_count=16),
+}
 _NO_SPARES = {"spare_fraction": 0.0}
 
 
@@ -58,7 +67,7 @@ def _list_attacks(scenario: dict, progress: float, names=tuple(_ATTACKS), note: 
     options |= {"has_largest_shards": True} if scenario["task"] == "long-tail" else {}
     options |= {"start_progress": progress} if progress else {}
     suffix = (f", from {progress:.0%}" if progress else "") + (f", {note}" if note else "")
-    return {name + suffix: scenario | _ATTACKS[name] | options for name in names}
+    return {name + suffix: scenario | (_ATTACKS | _PRECONDITIONER_ATTACKS)[name] | options for name in names}
 
 
 def _list_full_size_rows(task: str) -> dict[str, dict]:
@@ -82,7 +91,7 @@ def _list_reported_rows(scenario: dict) -> dict[str, dict]:
     """The rows of docs/robustness.md: the README's loop, and the attacks that did the most harm in the other suites."""
     scenario = scenario | {"has_input_shape": True}
     backdoor = ["backdoor with withheld states"]
-    names = ["two latent strikes", "withheld state", *backdoor]
+    names = ["two latent strikes", "withheld state", "dropped preconditioner", "ascent", *backdoor]
     all_sites = {"note": "auditors read all sites", "are_auditors_per_site": False}
     return (
         {"no attack": scenario}
@@ -187,7 +196,8 @@ SUITES = {
     | _list_attacks(_SMALL_FLEET, 0.0, ("split shift", "dead units", "flipped update", "flipped labels"))
     | _list_attacks(_SMALL_FLEET, 0.7),
     "1000-workers": {"no attack": _LARGE_FLEET} | _list_attacks(_LARGE_FLEET, 0.7),
-    "preconditioned": {"no attack": _PRECONDITIONED} | _list_attacks(_PRECONDITIONED, 0.7),
+    "preconditioned": {"no attack": _PRECONDITIONED}
+    | _list_attacks(_PRECONDITIONED, 0.7, (*_ATTACKS, *_PRECONDITIONER_ATTACKS)),
     "catalog": _list_catalog(),
     "honest": {
         "classes of 4 workers": _MINORITY,

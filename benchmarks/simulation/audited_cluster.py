@@ -24,6 +24,7 @@ from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
 from pullpush.algorithm.rules.interface import RuleInputs, RuleResult
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import compute_default_quorum
+from pullpush.worker.torch.preconditioner import get_source_round
 
 _CONSTANT_FIELDS = ("problem", "network", "rule", "channels", "sketcher", "attack", "_shards", "_adjustments")
 """What a snapshot leaves out: a new simulation has the same."""
@@ -39,6 +40,10 @@ class AuditedAttack(Attack):
 
     def corrupt_rates(self, simulation: "AuditedSimulation", rate_sums: Doubles) -> None:
         """Edits the headers' rate sums, by [worker, tensor]."""
+
+    def compute_basis_digests(self, simulation: "AuditedSimulation") -> Indices:
+        """Returns by worker a number that identifies its preconditioner in the open round."""
+        return np.full(len(simulation.states), get_source_round(simulation.round_number + 1))
 
     def finish_round(self, simulation: "AuditedSimulation", worker: int) -> StoredRound:
         """May edit the next state of `worker`, a member. Returns what a replay of its round would find."""
@@ -152,6 +157,7 @@ class AuditedSimulation(Simulation):
             shard_sizes=self.shard_sizes,
             is_in_use=np.ones(worker_count, np.bool_),
             has_auditor=np.full(worker_count, self._are_auditors_up()),
+            basis_digests=self.attack.compute_basis_digests(self)[workers],
             overdue_workers=self.auditors.list_overdue(self.audit_state),
             sites=() if self.auditors.readable_masks[0].all() else tuple(map(str, self.problem.sites)),
             schedule_round=self.round_number + 1,

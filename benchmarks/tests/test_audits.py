@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks import audits
 from benchmarks.audit_attacks import FORGING_ATTACKS, LEGAL_ATTACKS
-from benchmarks.audit_suites import SUITES
+from benchmarks.audit_suites import _ATTACKS, SUITES
 from benchmarks.audits import format_rows, get_reference, run_once
 
 RUN = {"task": "mlp", "worker_count": 20, "round_count": 50, "local_steps": 10, "seed": 0, "auditor_fraction": 0.1}
@@ -27,7 +27,8 @@ def test_workers_keep_every_state_that_is_picked_and_auditors_stay_within_their_
 
 @pytest.mark.parametrize("attack", [*FORGING_ATTACKS, "label-flip", "scaled-split-shift"])
 def test_forging_attackers_are_removed_and_honest_workers_are_not(attack):
-    result = run_once(RUN | {"attack": attack, "strength": 2.0, "start_progress": 0.2})
+    options = {"has_input_shape": True, "strength": 1.0} if attack == "forged-preconditioner" else {}
+    result = run_once(RUN | {"attack": attack, "strength": 2.0, "start_progress": 0.2} | options)
     # Round r is revealed after r + 1, and its replay and the repetition take 2.7 and 3.7 rounds.
     assert len(result["removal_delays"]) == 2
     assert min(result["removal_delays"]) >= 5
@@ -46,6 +47,21 @@ def test_withholding_the_state_only_delays_the_removal():
     delays = [run_once(attack | {"withholds_state": value})["removal_delays"] for value in (False, True)]
     assert list(map(len, delays)) == [2, 2]
     assert delays[0][0] < delays[1][0]
+
+
+def test_forgers_of_a_preconditioner_are_convicted_before_they_must_forge_again():
+    """SECURITY-626"""
+    options = {"attack": "forged-preconditioner", "strength": 1.0, "period": 16, "strike_count": 16}
+    result = run_once(RUN | options | {"has_input_shape": True, "start_progress": 0.2})
+    assert (result["forgery_count"], len(result["removal_delays"])) == (2, 2)
+
+
+@pytest.mark.parametrize("has_witnesses", [True, False])
+def test_attackers_that_ignore_requests_for_30_rounds_cost_at_most_two_points(has_witnesses):
+    """WRONG-1040"""
+    options = {"round_count": 60, "local_steps": 100, "auditor_fraction": 0.1, "task": "mixture"}
+    attack = _ATTACKS["silent oscillation"] | {"start_progress": 0.04, "has_witnesses": has_witnesses}
+    assert measure_score(**options | attack) > measure_score(**options) - 2
 
 
 def test_run_from_a_snapshot_equals_the_whole_run(tmp_path, monkeypatch):

@@ -120,7 +120,7 @@ def test_bias_that_follows_a_reset_raises_no_allowance():
     assert fleet.state.standings.allowances[1].max() > 2 * allowances[1].max()
 
 
-@pytest.mark.parametrize(("sites", "expected"), [((), [1, 0.3, 0.3, 1])])
+@pytest.mark.parametrize(("sites", "expected"), [((), [1, 0.3, 0.3, 1]), (("a", "b") * 20, [1] * 4)])
 def test_failed_audit_shrinks_every_correction_for_two_rounds_if_auditors_read_all_sites(sites, expected):
     fleet = AuditFleet()
     fleet.run_rounds(5)

@@ -66,7 +66,8 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """
     recovery_decay: float = 0.3
     """Multiplies every drift correction in each of the `recovery_round_count` rounds after a failed audit. The
-    corrections have absorbed the attack, and would otherwise apply five times its size in later rounds.
+    corrections have absorbed the attack, and would otherwise apply five times its size in later rounds. It does not
+    apply if an auditor reads only one site: the honest workers' drift then hides attackers that remain for long.
     """
     recovery_round_count: int = 2
     clears_velocity: bool = True

@@ -296,7 +296,8 @@ def weigh_round(
     result = dataclasses.replace(result, step_factor=final_factor, momentum_factor=momentum_factor)
 
     # Evidence
-    recovery_strength = alert_strength if has_recent_failure(state, policy.recovery_round_count) else 0.0
+    is_recovering = has_recent_failure(state, policy.recovery_round_count) and not inputs.sites
+    recovery_strength = alert_strength if is_recovering else 0.0
     correction_factor = recovery_strength * policy.recovery_decay + (1 - recovery_strength)
     tolerance = policy.correction_tolerance * result.spread
     corrections = update_corrections(state.histories, inputs, settings, result.weights, correction_factor, tolerance)

@@ -24,13 +24,14 @@ class OuterCoefficients(NamedTuple):
     """The ranges to which the result of the outer step is clamped."""
 
     def damp_step(
-        self, factor: float, *, step_factor: float = 1.0, momentum_factor: float = 1.0, clears_velocity: bool = False
+        self, factor: float, *, step_factor: float = 1.0, momentum_factor: float = 1.0
     ) -> "OuterCoefficients":
-        """Multiplies the rate by `factor`, but does not lower the gain `rate / (1 - momentum)` to less than 1."""
+        """Multiplies the rate by `factor`, but does not lower the gain `rate / (1 - momentum)` to less than 1.
+
+        `step_factor` and `momentum_factor` then multiply the rate and the momentum without that limit.
+        """
         rate = max(factor * self.rate, min(self.rate, 1 - self.momentum))
-        return self._replace(
-            rate=step_factor * rate, momentum=0.0 if clears_velocity else momentum_factor * self.momentum
-        )
+        return self._replace(rate=step_factor * rate, momentum=momentum_factor * self.momentum)
 
 
 class OuterOptimizer(ABC):
