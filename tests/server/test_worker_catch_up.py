@@ -1,12 +1,14 @@
 """HANG-1072: a worker catches up by the path with fewer bytes, and through its own site's aggregator."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from harness.clusters import CLUSTER_SETTINGS
+from harness.clusters import CLUSTER_SETTINGS, start_array_cluster
 from harness.mock_audits import wait_until
 from pullpush import ArrayWorker, Client, save_model
 from pullpush.concurrency import Signal
@@ -18,6 +20,8 @@ from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.records import Commit
 from pullpush.server.aggregator import reads
 from pullpush.server.coordinator.placement import place_slices
+from pullpush.transport.client import Transport
+from pullpush.transport.credentials import Identity, find_worker_identity
 from pullpush.worker.downloader import Downloader
 from tests.server.builders import create_config, create_slicing, list_live_aggregators
 
@@ -164,6 +168,59 @@ def test_worker_leaves_a_borrowed_aggregator_once_its_own_has_returned():
 
     site = Site(fetch_from, lost_name="aggregator-0")
     assert asyncio.run(site.download()) == "aggregator-0"
+
+
+def test_worker_sends_its_only_aggregator_a_burst_in_each_round_that_ends_during_a_download():
+    """OTHER-1240"""
+    bursts, is_fetched = [], asyncio.Event()
+
+    async def fetch_from(name, path):
+        await is_fetched.wait()
+
+    async def send_burst(name, path, body=None, **_):
+        return await fetch_from(name, path) if body is None else bursts.append((name, path, len(body)))
+
+    async def announce_rounds(*round_numbers):
+        for site.connection.announcement.head.round in round_numbers:
+            for callback in site.connection.announcement_callbacks:
+                callback()
+            await asyncio.sleep(0.001)
+
+    async def catch_up():
+        await announce_rounds(100)
+        download = asyncio.create_task(site.download())
+        await announce_rounds(100, 101, 101, 102)
+        is_fetched.set()
+        await download
+        await announce_rounds(103)
+
+    site = Site(fetch_from)
+    servers = tuple(replace(spec, host=spec.site) for spec in site.config.get_servers("aggregator"))
+    config = SimpleNamespace(
+        servers=site.config.servers, algorithm=site.config.algorithm, get_servers=lambda _: servers
+    )
+    site.connection.transport = SimpleNamespace(config=config, fetch=send_burst)
+    site.connection.announcement.attempt = None
+    asyncio.run(catch_up())
+    size = sum(site.slicing.get_payload_size(index, config.algorithm.upload_bits) for index in site.slicing.indices)
+    assert bursts == [("aggregator-0", routes.BURST.get_path(), size)] * 2
+
+
+def test_aggregator_counts_a_burst_toward_its_peak_upload_rate(tmp_path):
+    """OTHER-1240"""
+
+    async def read_peak_rate(config):
+        worker = Transport(config, find_worker_identity(config, 0))
+        witness = Transport(config, Identity("coordinator", "coordinator-0"))
+        try:
+            with contextlib.suppress(UnavailableError):
+                await worker.fetch("aggregator-0", routes.BURST.get_path(), np.zeros(2**19, np.uint8))
+                return (await witness.call("aggregator-0", routes.WORKER_TRAFFIC, None)).peak_upload_rate
+        finally:
+            await asyncio.gather(worker.close(), witness.close())
+
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=1)) as cluster:
+        wait_until(lambda: (asyncio.run(read_peak_rate(cluster.config)) or 0) > 2**17)
 
 
 def test_only_a_round_that_the_replicas_do_not_serve_is_given_up():

@@ -168,6 +168,8 @@ PIECES = Route("pieces", _WORKER)
 segment if that byte is not zero."""
 CACHED_AGGREGATE = Route("aggregate", _WORKER)
 CACHED_SNAPSHOT = Route("snapshot", _WORKER)
+BURST = Route("burst", _WORKER)
+"""The body is discarded. It shows the aggregator's rate from its workers in a round in which they upload nothing."""
 STORE_CORRECTION = Route("store-correction", _WORKER)
 """Stores a copy of the worker's drift correction. CORRECTION_ROUND returns its round, and CORRECTION its bytes."""
 CORRECTION_ROUND = MessageRoute[None, int]("correction-round", _WORKER)

@@ -40,7 +40,10 @@ class Downloader:
         if is_relay_useful(connection.transport.config, connection.index, sum(map(len, self._prefetch_outputs))):
             self._relay_group = RelayGroup(connection, slicing, self._prefetch_outputs)
         self._relay_start: asyncio.Task[RelayedDownload | None] | None = None
-        connection.announcement_callbacks.append(self._start_prefetch)
+        self._download_count = 0
+        self._announced_round = -1
+        self._burst: asyncio.Task[object] | None = None
+        connection.announcement_callbacks += self._start_prefetch, self._start_burst
 
     async def enable_prefetch(self, round_number: int) -> None:
         """Downloads the aggregate of `round_number` as soon as it is sealed. Apply the previous aggregate first."""
@@ -49,6 +52,32 @@ class Downloader:
 
     async def download_blob(self, route: Route, commit: Commit, index: int) -> Bytes:
         """Returns a committed blob, through this site's aggregator for the slice or, failing that, another."""
+        self._download_count += 1
+        try:
+            return await self._download_from_any(route, commit, index)
+        finally:
+            self._download_count -= 1
+
+    def _start_burst(self) -> None:
+        """Sends as many bytes as an upload to the site's only aggregator host, if a round has ended during a download.
+
+        Without uploads, the leader would mistake a slow link between the sites for a slow host, and avoid that host.
+        """
+        connection, config, slicing = self._connection, self._connection.transport.config, self._slicing
+        if connection.announcement is None or connection.announcement.head.round == self._announced_round:
+            return
+        self._announced_round = connection.announcement.head.round
+        if not self._download_count or (self._burst and not self._burst.done()):
+            return
+        aggregators = config.get_servers("aggregator")
+        hosts = {spec.name: spec.host for spec in aggregators if spec.site == connection.site}
+        names = sorted(hosts.keys() & connection.announcement.placement.incarnations.keys())
+        if names and len(set(hosts.values())) == 1 < len({spec.host for spec in aggregators}):
+            size = sum(slicing.get_payload_size(index, config.algorithm.upload_bits) for index in slicing.indices)
+            body = np.zeros(size, np.uint8)
+            self._burst = start_task(connection.transport.fetch(names[0], routes.BURST.get_path(), body))
+
+    async def _download_from_any(self, route: Route, commit: Commit, index: int) -> Bytes:
         connection = self._connection
 
         def get_placed_name() -> str | None:

@@ -71,6 +71,7 @@ class Aggregator(Service):
         self.add_route(routes.LINK, self._handle_link)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
         self.add_route(routes.RESIDUAL, self._handle_residual)
+        self.add_route(routes.BURST, self._handle_burst)
         serve_server_list(self)
         ShuffleRelay(self, lambda: self._state.revoked)
 
@@ -83,6 +84,12 @@ class Aggregator(Service):
         while True:
             self._reads.cache.clear_if_idle()
             await asyncio.sleep(1)
+
+    async def _handle_burst(self, call: Call) -> bool:
+        self.get_worker_index(call, self._state.revoked)
+        while await call.request.content.readany():
+            pass
+        return True
 
     async def _handle_link(self, call: Call) -> web.WebSocketResponse:
         websocket = await call.accept_websocket()
