@@ -82,7 +82,7 @@ The sorted cases above train with plain cross-entropy. Here the five holders of 
 I expected the offset or the drift correction to be the cause, and no setting of either helped. With the plain loss, any outer momentum oscillates on these shards, and a replacement only changes the phase. Those commits are then
 worse than plain averaging's, until the learning rate decays. With the adjusted loss, the run is stable and 4.5 points above plain averaging. So the id stays open for sorted shards without `AdjustedLoss`.
 
-### Damping the momentum
+### Damping the momentum (undone)
 
 The damping of ACCURACY-1 lowered only the rate, which leaves a slow oscillation at a high momentum. The first column has the mean and the lowest of commits 99 to 110 of that plain run, on seeds 1 to 3. The others are final accuracies under a decaying rate, on seeds 1 and 2.
 
@@ -93,10 +93,11 @@ The damping of ACCURACY-1 lowered only the rate, which leaves a slow oscillation
 | `sqrt(k)` | 71.5; 69.9 | 79.6 | 62.6 |
 | Lower only while the oscillation is measured, with no state | 65.9; 56.5 | | |
 | Falls with `sqrt(k)`, and recovers by 0.003 a round | 71.7; 70.2 | 80.6 | 63.3 |
-| **The same, but only below `k` = 0.7** | 70.9; 68.1 | | |
+| The same, but only below `k` = 0.7 | 70.9; 68.1 | | |
 
-The last row but one cost a warm start's rare class 1 to 9 points, since learning that class also lowers `k`, to 0.73. Replacing workers under a plain loss still costs more than the allowed 2 points, so those tests remain expected failures.
-The rule's state has one more value, and an older state continues with the full momentum.
+The last row but one cost a warm start's rare class 1 to 9 points, since learning that class also lowers `k`, to 0.73.
+I adopted the last row, and the battery then showed one class per worker at 20.9 against 38.0 (seeds 0 to 2): with `k` near its floor, a lower momentum leaves a gain below 1. Limiting the factor to 0.8, and to 1 at a low `k`, still gave 34.9.
+And on the unused seeds 73 to 75, the first column only went from 69.1; 63.4 to 70.2; 62.0, against 71.1; 69.9 under plain averaging. So the tuning seeds had overstated the gain, and the change was undone.
 
 ## The cost with release 0.4.0
 

@@ -37,16 +37,17 @@ The second gains little. The first was not adopted, because it costs IID runs 1.
 ### The fix
 
 They now share a second moment only among the rows of a softmax, which [the zero sum of their gradients](wrong-1106-outputs-of-different-scales.md) identifies. Embeddings, regression outputs and hidden layers stay unchanged.
-So does a linear model whose median feature is rare, which was the cost of the first attempt. Simulated with 4 workers, 20 x 40, a plain loss and eight classes, as means of seeds 0 and 1:
+So do rare input features, which were the cost of the first attempt, and the whole layer if its median feature is rare. I first spared them only in linear models, and a retest showed a wide-and-deep classifier at 78 against 94%.
+Simulated with 4 workers, 20 x 40, a plain loss and eight classes, as means of the unused seeds 73 to 75:
 
 | Before, and after | RMSprop | Adagrad | Adamax |
 |---|--:|--:|--:|
-| Linear probe, two classes per worker | 50.7, 74.0 | 44.4, 73.3 | 54.2, 73.4 |
-| MLP, two classes per worker | 68.3, 71.2 | 68.2, 71.4 | 70.1, 71.3 |
-| Linear model, IID words | 88.4, 88.4 | 88.3, 88.2 | 86.7, 86.7 |
-| MLP, IID, 40 classes with Zipf frequencies | 82.1, 81.6 | 81.9, 81.1 | 80.8, 79.9 |
+| Linear probe, two classes per worker | 53.5, 73.0 | 48.4, 72.2 | 55.5, 70.8 |
+| MLP, two classes per worker | 68.9, 71.1 | 68.9, 70.9 | 70.7, 70.6 |
+| Linear model, IID words | 87.9, 87.9 | 87.7, 87.7 | 86.1, 86.1 |
+| MLP, IID, 40 classes with Zipf frequencies | 81.8, 81.0 | 81.3, 80.8 | 80.3, 79.9 |
 
-**The last row is the cost,** and it is above the allowed 0.5: a worker cannot tell a class that is rare everywhere from one that only it lacks. Leaving the optimizers alone was up to 1.1 behind plain averaging, and 1.6 with `AdjustedLoss`, which does not cure the bias (53.5 on the probe).
+**The last row is the cost,** and RMSprop's is above the allowed 0.5: a worker cannot tell a class that is rare everywhere from one that only it lacks. On seeds 0 and 1, leaving the optimizers alone was up to 1.1 behind plain averaging, and 1.6 with `AdjustedLoss`, which does not cure the bias (53.5 on the probe).
 
 What failed: one mean per feature reaches only 62.1 on the probe. Adamax's maximum does not show how often a word occurs, and lost 4 points on words until its first moment decided what is rare.
 `test_other_adaptive_optimizers_keep_the_small_gradient_of_an_absent_class_small` shows the fix.

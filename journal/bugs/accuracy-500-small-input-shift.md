@@ -39,7 +39,16 @@ The first layer of a model with centered inputs hardly drifts, and I had wrongly
 | Require `--batch-norm-start` for every pretrained model | Every nightly job breaks. An operator who does not know of the shift states `keep`, and thereby also turns off the refusal of large misfits. |
 | Store the true moments of the first layer's inputs in the export, and compare with those | That removes the drift from the error, and so the false refusals. It cannot tell new class shares from a shift, and a checkpoint from elsewhere lacks the moments. Not built. |
 
-Nothing was changed for the first layer. The expected failure is the shift of 0.42 in `test_warm_start_on_another_input_range_needs_a_reset`.
+## A reset between the two limits
+
+Every option above chose between keeping and refusing. A reset is a third action, and its errors are cheap: it ends no night, and in the first table it is always above plain BatchNorm. So an error from 0.25 to 0.5 now resets the buffers.
+The shift of 0.42 then ends at 92.3% against 92.4% in plain PyTorch, where it had lost 10 points (measured once, on one machine).
+
+**No exact test exists.** A first convolution's means depend almost only on the images' mean brightness, so a darker class and a shift give the same statistics.
+
+**Cost.** An export whose buffers have drifted that far is now reset, as one of the four MLPs on uncentered features would be. That has cost up to 4.7 points at a rate near zero. `--batch-norm-start keep` prevents it.
+
+**Still open.** A shift below 0.25 is kept, which has cost 1.9 points against plain BatchNorm. It is the expected failure in `test_warm_start_on_slightly_shifted_inputs_resets_the_buffers`.
 
 ## Behind a frozen layer
 

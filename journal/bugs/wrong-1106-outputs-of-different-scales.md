@@ -19,7 +19,7 @@ It tests the first moment, which still has a loss that this batch masks, and the
 
 **Cost.** Once a round, a product of the layer's first moment with 16 columns, and one wait for the device. A step costs the same unless the layer is divided.
 
-**Layers without a softmax.** A row whose bias has a root mean square gradient above 1 is no logit of a mean loss, and keeps its own mean. That covers unnormalized targets beside sigmoid outputs or smaller targets.
+**Layers without a softmax.** A row whose bias has a root mean square gradient above 1 is no logit of a mean loss, and stays as under plain Adam, like the rows beside a softmax. I first gave such a row its own mean, which took a linear regression on rare features from 93 to 23%, as a retest found. That covers unnormalized targets beside sigmoid outputs or smaller targets.
 A multi-label loss that is summed over the batch can exceed that bound, and then trains about as under plain Adam.
 
 Sharing only among softmax rows would close the bug, but a sigmoid classifier with two labels per worker then falls from 72.9 to 47.7 (a simulated linear probe, two seeds).

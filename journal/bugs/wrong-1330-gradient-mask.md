@@ -12,7 +12,7 @@
 | **Compare the step's gradient with autograd's, once a round** | Chosen: 88.8%, with every zero kept (measured on one machine). |
 
 **Fix.** In a round's first step, a hook notes which elements autograd has made nonzero. If the script has zeroed one, that weight keeps all of its zeros for the round. So does a weight with a hook of the script, or one that was frozen at the round's start.
-Nothing is carried between rounds, so a replay decides alike.
+A first version took an all-zero gradient, as behind a head that starts at zero, for proof that nothing is masked; the comparison now waits for a nonzero one. Nothing is carried between rounds, so a replay decides alike.
 
 **Cost.** Once a round, a byte per weight, three passes over the gradients, and one wait for the device per layer. Later steps cost the same, except in masked layers.
 

@@ -26,17 +26,6 @@ def test_outer_step_beyond_the_stability_limit_is_damped(rule):
     assert norm < 5 and rate_factor < 0.8
 
 
-def test_momentum_falls_in_a_lasting_oscillation_and_recovers_before_the_rate():
-    """ACCURACY-61"""
-    fleet = Fleet(20, "mean")
-    biases = fleet.draw_sketches() + np.linspace(0, 2, 20)[:, None] * fleet.draw_sketches(1)
-    results = [fleet.compute_weights(sign * biases) for sign in [1, -1] * 15]
-    assert all(result.momentum_factor == 1 for result in results if result.rate_factor > 0.71)
-    assert results[-1].momentum_factor < 0.9
-    results = [fleet.compute_weights(fleet.draw_sketches()) for _ in range(200)]
-    assert results[-1].momentum_factor == 1 and results[-1].rate_factor < 0.9
-
-
 def test_stable_outer_step_keeps_its_rate():
     assert train_quadratic("spectral", np.r_[np.full(24, 0.5), np.full(1000, 0.002)])[1] == 1
 

@@ -120,13 +120,21 @@ def create_shift(model, mean_error):
     return lambda images: images + shift
 
 
-SMALL_SHIFT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ACCURACY-500: it is not refused")
+SMALL_SHIFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-500: it looks like other classes")
 
 
-@pytest.mark.parametrize(
-    ("mean_error", "local_steps"),
-    [*itertools.product([None, 0.6], [50, 100]), pytest.param(0.42, 50, marks=SMALL_SHIFT)],
-)
+@pytest.mark.parametrize("mean_error", [0.42, pytest.param(0.2, marks=SMALL_SHIFT)])
+def test_warm_start_on_slightly_shifted_inputs_resets_the_buffers(tmp_path, pretrained_resnet, mean_error):
+    """ACCURACY-500"""
+    transform = create_shift(pretrained_resnet, mean_error)
+    arguments = copy.deepcopy(pretrained_resnet), create_batches(150, transform), 1e-5, create_cosine(150)
+    expected = measure_accuracy(train_plainly(*arguments), transform)
+    model = train_in_worker(tmp_path, *arguments)
+    assert torch.allclose(model[1].bias, pretrained_resnet[1].bias, rtol=0, atol=0.01)  # A rebase adds the shift to it.
+    assert measure_accuracy(model, transform) > expected - 0.05
+
+
+@pytest.mark.parametrize(("mean_error", "local_steps"), list(itertools.product([None, 0.6], [50, 100])))
 def test_warm_start_on_another_input_range_needs_a_reset(tmp_path, pretrained_resnet, mean_error, local_steps):
     transform = create_shift(pretrained_resnet, mean_error) if mean_error else lambda images: 0.225 * images + 0.45
     arguments = copy.deepcopy(pretrained_resnet), create_batches(100, transform), 1e-5, create_cosine(100)

@@ -161,7 +161,7 @@ def test_worker_takes_the_bases_from_an_earlier_committed_model(tmp_path, has_cl
     torch.testing.assert_close(models[1].state_dict(), models[0].state_dict(), rtol=0, atol=1e-4)
 
 
-@pytest.mark.parametrize("method", ["in place", "data", "assignment", "hook", "compiled"])
+@pytest.mark.parametrize("method", ["in place", "data", "assignment", "hook", "compiled", "zero gradient"])
 def test_weights_whose_gradients_the_script_masks_do_not_move(tmp_path, method):
     """WRONG-1330"""
     model = create_classifier()
@@ -178,7 +178,8 @@ def test_weights_whose_gradients_the_script_masks_do_not_move(tmp_path, method):
     ):
         for inputs, labels in worker.iterate(create_batches(0)):
             optimizer.zero_grad()
-            nn.functional.cross_entropy(model(inputs), labels).backward()
+            loss_factor = float(method != "zero gradient" or worker.step_count > 0)
+            (loss_factor * nn.functional.cross_entropy(model(inputs), labels)).backward()
             if method == "assignment":
                 weight.grad = weight.grad * mask
             elif method != "hook":

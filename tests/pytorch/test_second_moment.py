@@ -50,7 +50,9 @@ def test_other_adaptive_optimizers_keep_the_small_gradient_of_an_absent_class_sm
 
 
 @pytest.mark.parametrize("optimizer_class", OTHER_OPTIMIZERS)
-@pytest.mark.parametrize(("rows", "is_linear"), [([1.0, 0.01, -1.01], True), ([1.0, 0.01, 1], False)])
+@pytest.mark.parametrize(
+    ("rows", "is_linear"), [([1.0, 0.01, -1.01], True), ([1.0, 0.01, -1.01], False), ([1.0, 0.01, 1], False)]
+)
 def test_other_adaptive_optimizers_are_unchanged_on_rare_features_or_without_a_softmax(
     optimizer_class, rows, is_linear
 ):
@@ -108,6 +110,15 @@ def test_outputs_keep_their_step_beside_an_unnormalized_regression_output(scales
         optimizer.step()
         average_second_moments(optimizer, set(layer.parameters()), step_index, logit_rows=logit_rows)
     assert (previous - layer.weight.detach())[0, 0] > 0.3
+
+
+def test_unnormalized_regression_output_keeps_the_step_of_a_rare_feature():
+    layer = nn.Linear(2, 1)
+    optimizer, logit_rows = torch.optim.Adam(layer.parameters()), LogitRows(list(layer.parameters()))
+    layer.weight.grad, layer.bias.grad = torch.tensor([[10, 0.1]]), torch.tensor([10.0])
+    optimizer.step()
+    average_second_moments(optimizer, set(layer.parameters()), 0, layer.weight, logit_rows=logit_rows)
+    assert (optimizer.state[layer.weight]["exp_avg_sq"][0] / 1e-3).tolist() == pytest.approx([100, 0.01])
 
 
 def train_output_layer(layer, compute_loss, **options):

@@ -289,10 +289,10 @@ def weigh_round(
         tensor_factors *= normalize_tensor_trust(tensor_trust, trust * ~is_weightless * sealed.shard_weights)
     damping = FilterState(state.damping, worker_count=1, tensor_count=0)
     if policy.restores_damping and _has_removed_suspect(state, inputs, policy, is_weightless):
-        damping.damping_row[:] = damping.previous_aggregate[:] = damping.momentum_loss[:] = 0
+        damping.damping_row[:] = damping.previous_aggregate[:] = 0
     result = compute_weighted_mean(sealed, damping, trust * ~is_weightless, scores.clip_factors, tensor_factors)
     dropped_fraction = alert_strength if policy.clears_velocity and has_recent_failure(state, 1) else 0.0
-    momentum_factor = result.momentum_factor * final_factor * (1 - dropped_fraction)
+    momentum_factor = final_factor * (1 - dropped_fraction)
     result = dataclasses.replace(result, step_factor=final_factor, momentum_factor=momentum_factor)
 
     # Evidence

@@ -10,6 +10,10 @@ MAX_MEAN_ERROR = 0.5
 """The first layer's buffers fit the inputs within this factor of the deviation, and this many deviations of the mean.
 No exact test exists: the buffers are averages over another sample of the data, and have drifted in training.
 journal/bugs/accuracy-500-small-input-shift.md has the errors in both directions."""
+MAX_KEPT_MEAN_ERROR = 0.25
+"""Between this error and MAX_MEAN_ERROR the buffers are reset, as plain BatchNorm does. Other class shares have given
+errors of up to 0.2, and a kept shift of 0.4 has cost 29 points.
+"""
 MAX_HIDDEN_ERROR = 3.0
 """Both limits for a later layer. The buffers of such a layer have drifted by up to 2 on unchanged inputs."""
 
@@ -44,7 +48,9 @@ def rebase_layer(weight: Floats, bias: Floats, old: Doubles, new: Doubles, epsil
     weight[...] = slope * new_deviation
 
 
-def describe_misfit(means: Doubles, deviations: Doubles, hostile_count: int, is_hidden: bool = False) -> str | None:
+def describe_misfit(
+    means: Doubles, deviations: Doubles, hostile_count: int, is_hidden: bool = False, mean_limit: float = MAX_MEAN_ERROR
+) -> str | None:
     """Returns why a layer's buffers do not fit its data, or None.
 
     `means` and `deviations` describe the layer's normalized outputs, as [worker, channel]. Buffers hold the median
@@ -53,7 +59,7 @@ def describe_misfit(means: Doubles, deviations: Doubles, hostile_count: int, is_
     mean, variance = pool_moments(means, np.square(deviations), hostile_count)
     mean_size = float(np.median(np.minimum(np.abs(mean), np.abs(np.median(means, axis=0)))))
     own_deviation, pooled_deviation = float(np.median(deviations)), float(np.sqrt(np.median(variance)))
-    max_factor, max_mean_error = (MAX_HIDDEN_ERROR,) * 2 if is_hidden else (MAX_DEVIATION_FACTOR, MAX_MEAN_ERROR)
+    max_factor, max_mean_error = (MAX_HIDDEN_ERROR,) * 2 if is_hidden else (MAX_DEVIATION_FACTOR, mean_limit)
     is_scaled = own_deviation > max_factor or pooled_deviation < 1 / max_factor
     if not is_scaled and mean_size <= max_mean_error * max(pooled_deviation, 1):
         return None

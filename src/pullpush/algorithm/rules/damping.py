@@ -1,4 +1,4 @@
-"""Lowers the outer rate and momentum while the outer step oscillates. See journal/bugs/accuracy-1-outer-oscillation.md.
+"""Lowers the outer rate while the outer step oscillates. See journal/bugs/accuracy-1-outer-oscillation.md.
 
 In a stable run, the aggregate consists of the workers' averaged noise and of progress. In an oscillating run it far
 exceeds that noise, and either reverses the previous aggregate or does not continue the recent ones.
@@ -41,27 +41,7 @@ _UNIFORM_RECOVERY_RATE = 0.05
 _AVERAGING_RATE = 0.2
 _DECREASE_RATE = 0.05
 _RECOVERY_RATE = 0.001
-_MOMENTUM_DAMPING_LOG_FACTOR = -0.35
-"""The momentum falls only below this logarithm of the rate's factor, about 0.7. A warm start that learns a rare class
-reaches 0.73, and a lower momentum costs that class 3 to 9 points.
-"""
-_MOMENTUM_RECOVERY_RATE = 0.003
-"""The momentum recovers sooner than the rate, or a run with a decaying learning rate would end a point lower."""
-_MIN_MOMENTUM_FACTOR = 0.5
 _MAX_RATIO = 5.0  # bounds the influence of one round, and of one worker
-
-
-def compute_momentum_factor(state: FilterState, previous_log_factor: float) -> float:
-    """Call after `compute_rate_factor`. Returns the factor on this round's outer momentum, and advances it in `state`.
-
-    It falls with the square root of the rate's factor, since a lower rate alone leaves a slow oscillation.
-    """
-    factor = 1 - float(state.momentum_loss[0])
-    change = float(state.damping_row[3]) - min(previous_log_factor, _MOMENTUM_DAMPING_LOG_FACTOR)
-    factor = factor * (1 + change / 2) if change < 0 else factor + _MOMENTUM_RECOVERY_RATE
-    factor = round(min(max(factor, _MIN_MOMENTUM_FACTOR), 1.0), 3)
-    state.momentum_loss[0] = 1 - factor
-    return factor
 
 
 def compute_rate_factor(

@@ -75,7 +75,6 @@ class FilterState:
             (worker_count, 3),
             (worker_count, SKETCH_SIZE + 2),
             (worker_count, 4 + DIRECTION_SUM_SIZE),
-            (1, 1),
         ]
         trailer = np.append(shapes, -len(shapes))
         self.values = np.zeros(np.prod(shapes, axis=1).sum() + len(trailer), np.float32)
@@ -95,7 +94,6 @@ class FilterState:
         self.reversal_scores, self.recent_agreements, self.overshoots = sections[7].reshape(worker_count, -1).T
         self.persistence_sums, self.lead_rows = np.split(sections[8].reshape(worker_count, -1), [SKETCH_SIZE], axis=1)
         self.relaxation_rows, self.previous_directions = np.split(sections[9].reshape(worker_count, -1), [4], axis=1)
-        self.momentum_loss = sections[10]
 
     @property
     def aggregate_count(self) -> int:

@@ -4,7 +4,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import compute_distances, multiply_arrays
-from pullpush.algorithm.rules.damping import compute_momentum_factor, compute_rate_factor
+from pullpush.algorithm.rules.damping import compute_rate_factor
 from pullpush.algorithm.rules.filter_state import FilterState, list_sums
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
 
@@ -43,21 +43,11 @@ def compute_weighted_mean(
     sketches = inputs.sketches * clip_factors[:, None]
     aggregate = multiply_arrays(shares, sketches) if center is None else center
     spread = float(np.median(compute_distances(sketches, aggregate)))
-    previous_log_factor = float(state.damping_row[3])
     rate_factor = compute_rate_factor(state, sketches, aggregate, shares, spread)
-    momentum_factor = compute_momentum_factor(state, previous_log_factor)
     state.add_aggregate(aggregate)
     # The lower bound keeps a weight from underflowing to zero, which would take its worker out of the quorum.
     floors = np.where(trust > 0, 1e-37, 0.0)
     weights = np.maximum((shares * clip_factors)[:, None] * tensor_factors, floors[:, None])
     weight_fractions = np.maximum(trust * clip_factors, floors)
     lowest_fractions = np.maximum(weight_fractions * tensor_factors.min(axis=1, initial=1), floors)
-    return RuleResult(
-        weights.astype(np.float32),
-        weight_fractions,
-        spread,
-        state.values,
-        rate_factor,
-        lowest_fractions,
-        momentum_factor=momentum_factor,
-    )
+    return RuleResult(weights.astype(np.float32), weight_fractions, spread, state.values, rate_factor, lowest_fractions)

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from pullpush.algorithm.batch_norm.calibration import describe_excessive_spread, describe_misfit
+from pullpush.algorithm.batch_norm.calibration import MAX_KEPT_MEAN_ERROR, describe_excessive_spread, describe_misfit
 from pullpush.algorithm.kernels import Doubles
 from pullpush.algorithm.outer.interface import RebasedLayers
 from pullpush.config import RunSettings
@@ -139,7 +139,8 @@ class BatchNormVotes:
 
         A pretrained layer that is unfrozen during the run is reset if its buffers do not fit its inputs. Plain
         BatchNorm behaves that way too, and failing the run would lose the training so far. So is a layer behind a
-        frozen one, whose misfit does not prove that the script scales its inputs wrongly.
+        frozen one, whose misfit does not prove that the script scales its inputs wrongly, and a first layer whose mean
+        has moved too little to prove that.
         """
         for index, is_pretrained, is_hidden, means, deviations in self._list_samples():
             name = self._layers[index].name
@@ -159,6 +160,8 @@ class BatchNormVotes:
                     "`--batch-norm-start reset` to measure the buffers anew, or with `--batch-norm-start keep` to keep "
                     "the model's function"
                 )
+            if is_checked and describe_misfit(means, deviations, self._byzantine_count, is_hidden, MAX_KEPT_MEAN_ERROR):
+                return True
         return False
 
     def _list_samples(self) -> Iterator[tuple[int, bool, bool, Doubles, Doubles]]:

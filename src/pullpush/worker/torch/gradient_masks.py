@@ -9,7 +9,7 @@ from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 
 class GradientMasks:
-    """Compares each weight's gradient in its first step of a round with the one that autograd has computed."""
+    """Compares each weight's gradient with autograd's, in the first step of a round in which that is not zero."""
 
     def __init__(self) -> None:
         self.unmasked_weights: set[Tensor] = set()
@@ -32,8 +32,10 @@ class GradientMasks:
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def compare_gradient(self, weight: Tensor, gradient: Tensor) -> None:
         """Call before the step of a weight in `hooks`. It waits for the device."""
-        self.hooks.pop(weight).remove()
         is_nonzero = self._nonzero_masks.pop(weight, None)
+        if is_nonzero is not None and not is_nonzero.any():  # It shows no mask, as behind a head that starts at zero.
+            return
+        self.hooks.pop(weight).remove()
         if is_nonzero is not None and not (is_nonzero > gradient.bool()).any():
             self.unmasked_weights.add(weight)
 

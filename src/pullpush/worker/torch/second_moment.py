@@ -81,7 +81,7 @@ def average_second_moments(
 
     A rare input feature of `linear_weight` gets its own mean, or the frequent features would set its step. If any other
     weight in `feature_axes` has a rare feature, each of its features gets its own mean. Only `logit_rows`
-    share a mean in their layer, and each of its other rows gets its own. RMSprop, Adagrad and Adamax change only the
+    share a mean in their layer, and its other rows stay unchanged. RMSprop, Adagrad and Adamax change only the
     rows of a softmax.
     """
     # ADOPT clips its own steps, and its first moment is not in units of the gradient.
@@ -95,7 +95,7 @@ def average_second_moments(
             if logit_rows:
                 for parameter in set(logit_rows.softmax_parameters).intersection(group["params"]):
                     rows = logit_rows.indices.get(parameter, slice(None))
-                    _average_softmax_moment(optimizer.state[parameter], kind[0], rows, parameter is linear_weight)
+                    _average_softmax_moment(optimizer.state[parameter], kind[0], rows)
             continue
         for parameter in parameters.intersection(group["params"]):
             state = optimizer.state.get(parameter, {})
@@ -104,8 +104,6 @@ def average_second_moments(
                 shared = second_moment if indices is None else second_moment[indices]
                 _average_moment(shared, parameter is linear_weight, (feature_axes or {}).get(parameter))
                 if indices is not None:
-                    if second_moment.dim() > 1:
-                        second_moment.copy_(second_moment.mean(tuple(range(1, second_moment.dim())), keepdim=True))
                     second_moment[indices] = shared
                 if not is_adopt:
                     _bound_step(state, *map(float, group["betas"][:2]))
@@ -120,18 +118,18 @@ def _describe_moment(optimizer: torch.optim.Optimizer, group: dict[str, Any]) ->
     return ("sum", _ADAGRAD_DECAY) if isinstance(optimizer, torch.optim.Adagrad) else None
 
 
-def _average_softmax_moment(state: dict[str, Any], name: str, rows: torch.Tensor | slice, is_linear: bool) -> None:
-    """Averages `state[name][rows]`, except in a linear model whose features are mostly rare, as in a bag of words."""
+def _average_softmax_moment(state: dict[str, Any], name: str, rows: torch.Tensor | slice) -> None:
+    """Averages `state[name][rows]`, except for rare input features. If most are rare, as words are, it changes none."""
     if name not in state:  # A frozen bias has no state.
         return
     squared_means = state["grad_avg"][rows].square() if "grad_avg" in state else 0  # Centered RMSprop subtracts them.
     values = state[name][rows] - squared_means
-    averages = values.clone()
-    _average_moment(averages, is_linear, None)
-    if is_linear:
+    averages = values.mean()
+    if values.dim() > 1:
         # Adamax's maximum does not show how often a feature occurs.
         feature_means = (state["exp_avg"][rows].square() if name == "exp_inf" else values).mean(0)
-        averages = values.where(feature_means.median() < _RARE_FEATURE_RATIO * feature_means.mean(), averages)
+        limit = _RARE_FEATURE_RATIO * feature_means.mean()
+        averages = values.where((feature_means.median() < limit) | (feature_means < limit), averages)
     state[name][rows] = averages + squared_means
 
 
