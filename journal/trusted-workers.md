@@ -23,6 +23,8 @@ The missing fact is which labels are true. An auditor has it, because it reads t
 
 The check applies to the first `init` of a file, whether from options, a template or by hand, so stored runs resume as before. `run` and `demo` start all workers on the operator's own machine, and need no statement.
 
+A test of the fix found that a batch script with the new option could not resume an earlier release's run, whose file lacks it. The repeated `init` now ignores that difference.
+
 ## Cost
 
 A command or template with ten or more workers and no auditors needs one more option. A run with fewer workers has f = 0, and can still grow past ten by an edit without the statement, since refusing that would also refuse stored runs.

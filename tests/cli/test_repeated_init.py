@@ -112,6 +112,7 @@ def test_new_run_that_tolerates_attackers_needs_auditors_or_the_statement_of_tru
     path = tmp_path / "trusted/cluster.toml"  # Without the statement, it is the file of an earlier release's run.
     path.write_text(path.read_text().replace("trust_workers = true", ""))
     run_command("init", path, *options, 10)
+    run_command("init", path, *options, 10, *TRUST)
     (tmp_path / "by-hand").mkdir()
     (tmp_path / "by-hand/cluster.toml").write_text(path.read_text())
     for arguments in ([tmp_path / "next", "--template", path], [tmp_path / "by-hand"]):

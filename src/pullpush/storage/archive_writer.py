@@ -151,7 +151,7 @@ class ArchiveWriter:
             model_hash=commit.model_hash,
             revoked=revoked,
             evaluation_count=None if content.evaluation_lines is None else len(content.evaluation_lines),
-            evaluation_hashes=tuple(map(compute_line_hash, content.evaluation_lines or ())),
+            evaluation_hashes=_list_evaluation_hashes(store, previous, content.evaluation_lines or ()),
             cluster_files=cluster_files or (previous.cluster_files if previous else ()),
         )
         if destination.is_empty:
@@ -312,6 +312,13 @@ def _render_cluster_file(
 
 def _list_earlier_versions(directory: Path) -> list[Path]:
     return [path for pattern in EARLIER_VERSION_PATTERNS for path in directory.glob(pattern)]
+
+
+def _list_evaluation_hashes(store: Store, index: ArchiveIndex | None, lines: Sequence[bytes]) -> tuple[str, ...]:
+    """Returns the hashes of `lines`, and of the intact lines of `index`, which the run may no longer have."""
+    stored = set(map(compute_line_hash, read_lines(store.directory / EVALUATIONS_FILE_NAME) or ()))
+    kept = (line_hash for line_hash in (index.evaluation_hashes if index else ()) if line_hash in stored)
+    return tuple(sorted({*kept, *map(compute_line_hash, lines)}))
 
 
 def _merge_lines(lines: Sequence[bytes], target: Path, index: ArchiveIndex | None) -> None:

@@ -149,7 +149,10 @@ class ClusterPlan:
             spares = (SpareSpec(host=host, site=site, count=count) for site, hosts in site_hosts for host in hosts)
             document = replace(document, spares=tuple(spares))
         document = replace(document, run=run, algorithm=replace(document.algorithm, rule=rule))
-        return apply_overrides(document, self.overrides or {})
+        document = apply_overrides(document, self.overrides or {})
+        if stored and stored.run.trust_workers is None:  # Only a new run needs the statement.
+            document = replace(document, run=replace(document.run, trust_workers=None))
+        return document
 
     def _plan_auditors(self, host_lists: Sequence[str], servers: Sequence[ServerSpec]) -> tuple[AuditorSpec, ...]:
         """Returns the auditors, on the ports after their hosts' servers. The site `all` means every shard."""
