@@ -6,6 +6,6 @@ The same test found that a process's first step had the floor of that value. A l
 
 **Cause.** The value was the run's fraction times the epochs, but an epoch begins at the first round after its share.
 
-**Fix.** It is the epoch's number plus the fraction of that epoch's own steps, so it also grows in each step, as without pullpush. A restart's `on_epoch_begin` gets the integer, and its first step the fraction that the other workers and a replay have. A step costs two interpolations.
+**Fix.** It is the epoch's number plus the fraction of that epoch's own steps, so it also grows in each step, as without pullpush. A restart's `on_epoch_begin` gets the integer, and its first step the fraction that the other workers and a replay have. A first version set that fraction in pullpush's own `on_step_begin`, which runs after the script's callbacks, so those still failed audits. A step costs two interpolations.
 
 **Tests.** `test_epoch_is_an_integer_at_its_start_and_end` and the test after it, in tests/frameworks/test_transformers.py.

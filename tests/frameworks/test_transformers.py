@@ -119,13 +119,13 @@ def test_first_step_of_a_restart_has_the_epoch_of_an_uninterrupted_worker(tmp_pa
     epochs = []
 
     class Recorder(transformers.TrainerCallback):
-        on_pre_optimizer_step = lambda self, args, state, *_, **__: epochs.append(state.epoch)  # noqa: E731
+        on_step_begin = on_step_end = lambda self, args, state, *_, **__: epochs.append(state.epoch)
 
     with start_cluster(tmp_path / "run", model := Classifier(2), rounds=4, local_steps=4) as cluster:
         with pytest.raises(Interruption):
             train(model, tmp_path, cluster.config.path)
         train(Classifier(), tmp_path, cluster.config.path, Recorder())
-    assert epochs[:2] == [0.5, 0.625]
+    assert epochs[:4] == [0.5, 0.625, 0.625, 0.75]
 
 
 def test_restart_unfreezes_what_a_later_callback_freezes_at_the_start(tmp_path):

@@ -81,9 +81,8 @@ class TrainerCallback(transformers.TrainerCallback):
         self._patches.callback(self.worker.close)
         self.worker.select_loader(objects["train_dataloader"], batches_per_step=args.gradient_accumulation_steps)
         self._patches.enter_context(replace_attribute(self._trainer, "training_step", self._report_loss))
-        self._patches.enter_context(
-            replace_attribute(self._trainer.callback_handler, "on_epoch_begin", self._begin_epoch)
-        )
+        for name, method in ("on_epoch_begin", self._begin_epoch), ("on_step_end", self._finish_step):
+            self._patches.enter_context(replace_attribute(self._trainer.callback_handler, name, method))
         self.worker.begin_epoch()
         self._set_progress(state)
 
@@ -92,7 +91,6 @@ class TrainerCallback(transformers.TrainerCallback):
     ) -> None:
         """Keeps the trainer from treating this step as the last, since it counts steps that the worker does not."""
         if self.worker:
-            self._set_progress(state)  # A restart's `epoch` was an integer until here.
             state.max_steps = max(state.max_steps, state.global_step + 2)
 
     def on_step_end(
@@ -143,11 +141,18 @@ class TrainerCallback(transformers.TrainerCallback):
             trainer._globalstep_last_logged += difference
             trainer._initial_global_step += difference
         if worker.round:
-            state.epoch = RunLength.from_settings(worker.config.run, self._epoch_count).measure_epochs(
-                state.global_step
-            )
+            state.epoch = self._measure_epochs(state.global_step)
         else:
             state.epoch, state.max_steps = self._epoch_count, state.global_step
+
+    def _measure_epochs(self, step_count: int) -> float:
+        assert self.worker is not None
+        return RunLength.from_settings(self.worker.config.run, self._epoch_count).measure_epochs(step_count)
+
+    def _finish_step(self, run_callbacks: Callable[..., Any], *arguments: Any) -> Any:
+        """Corrects `epoch` for the callbacks, since the trainer has divided by the unlimited length of an epoch."""
+        self._trainer.state.epoch = self._measure_epochs(self._trainer.state.global_step)
+        return run_callbacks(*arguments)
 
     def _compute_limits(self, compute: Callable[..., Any], *arguments: Any) -> tuple[Any, ...]:
         """Returns an unlimited epoch length, so that a checkpoint's `global_step` skips no epoch."""
@@ -184,6 +189,7 @@ class TrainerCallback(transformers.TrainerCallback):
         if (epoch := worker.begin_epoch()) is None or not worker.prepare_batch():
             self._finish_without_steps(options)
             return
+        self._set_progress(self._trainer.state)  # A restart's `epoch` was an integer for `on_epoch_begin`.
         options |= {
             "epoch": epoch,
             "train_dataloader": (worker.take_batch() for _ in itertools.count()),
