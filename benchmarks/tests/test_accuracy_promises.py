@@ -207,7 +207,7 @@ def test_preconditioner_does_not_slow_a_short_run_on_identically_distributed_sha
 )
 def test_adjusted_loss_is_no_worse_than_a_plain_loss(worker_count):
     """ACCURACY-1332"""
-    options = {"task": "cnn", "worker_count": worker_count, "round_count": 20, "local_steps": 30}
+    options = {"worker_count": worker_count, "round_count": 20, "local_steps": 30}
     runs = [options | {"seed": seed} for seed in range(3)]
     assert np.mean([measure_accuracy(**run) - measure_accuracy(adjustment_strength=0.0, **run) for run in runs]) > -0.5
 

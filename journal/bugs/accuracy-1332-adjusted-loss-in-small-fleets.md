@@ -32,6 +32,7 @@ All figures are simulated. `blobs` is the trial's MLP, and a size is workers, ro
 
 - From 20 workers on, a very short run still loses: `blobs` with two classes each and 20 x 30 ends at 73.1 against 81.5 under plain averaging with 20 workers, and 77.5 against 81.4 with 40 and no margin. The small fleet's setting gives 83.4 and 86.1.
   But with sorted shards and a constant rate, every margin that I tried made 20 workers oscillate: commits averaged 73.1 against 77.7, and replacing workers cost 8 points. The outer gain does not separate the two cases (2.2 against 2.5). Up to 16 workers presumably have that oscillation now, as they do with a plain loss.
+- `cnn` with 5 workers in four sites and 20 x 30 rose from 47.2 to 49.7, which is above plain averaging (48.2) but below a plain loss (50.4). I had first written the test with that task.
 - The last column overfits, with 480 passes over each shard, and every adjustment loses about a point there.
 
 **Tests.** `test_adjusted_loss_is_no_worse_than_a_plain_loss`, whose case of 20 workers is an expected failure, and tests/algorithm/test_adjusted_loss.py.
