@@ -36,6 +36,7 @@ Rewriting each statistic as one streaming pass would have changed about twenty f
 The time goes into decoding the records again in each pass. `wait` writes the model before most of it.
 A test of this change found that a follower appended the same records again in each failed pass of an outage. A spool now stores each record once.
 
-**What remains.** The audited rule's state is one message and one file, which must stay under 4 GiB. No test reaches that size.
+**The audited rule's state** is one message, which must stay under 4 GiB. The leader now computes its size from one worker's encoded row, and refuses round 0 with the largest worker count that fits. The earlier estimate of 20 million workers times tensors was too low: it is about 65 million (computed).
+Workers that are added later are not checked, and no run of that size was made. `tests/server/test_audit_state_size.py` has the refusal.
 
 **Test.** `tests/inspection/test_record_memory.py`.

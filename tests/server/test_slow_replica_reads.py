@@ -45,6 +45,7 @@ class StubTransport:
     def __init__(self, **rates):
         self.rates = rates
         self.byte_counts, self.request_counts, self.max_request_counts = Counter(), Counter(), {}
+        self.missing_until = {}
 
     def get_replicas(self):
         return {name: SimpleNamespace(name=name, site=name) for name in self.rates}
@@ -64,6 +65,8 @@ class StubTransport:
         self.request_counts[name] += 1
         if not self.rates[name] or self.request_counts[name] > self.max_request_counts.get(name, math.inf):
             raise UnavailableError(f"{name} is unreachable")
+        if asyncio.get_running_loop().time() < self.missing_until.get(name, 0):
+            raise UnavailableError("the round is not stored here yet")
         chunks, content = iterate_body(), SimpleNamespace(iter_any=iterate_body, readchunk=read_chunk, total_bytes=0)
         yield SimpleNamespace(content_length=BLOB_BYTES, content=content)
 
@@ -84,6 +87,8 @@ def reader(request, monkeypatch):
         monkeypatch.setattr(transfer_monitor, "time", SimpleNamespace(monotonic=runner.get_loop().time))
         yield SimpleNamespace(
             rates=transport.rates,
+            missing_until=transport.missing_until,
+            get_time=runner.get_loop().time,
             max_request_counts=transport.max_request_counts,
             read_blobs=lambda count: runner.run(read_blobs(count)),
             advance_clock=lambda seconds: runner.run(asyncio.sleep(seconds)),
@@ -123,6 +128,12 @@ def test_probes_take_little_of_a_link_that_is_slow_for_all_replicas(reader, blob
     reader.rates.update(dict.fromkeys("abc", BLOB_BYTES / blob_seconds))
     blob_count = 300 // blob_seconds
     assert reader.read_blobs(blob_count).total() < 1.15 * blob_count * BLOB_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-1231: no reader knows what its replica is fetching")
+def test_blob_that_the_own_replica_is_still_fetching_crosses_the_site_link_once(reader):
+    reader.missing_until.update(a=reader.get_time() + 2)
+    assert reader.read_blobs(1).keys() == {"a"}
 
 
 def test_healthy_site_reads_nothing_from_other_sites(reader):

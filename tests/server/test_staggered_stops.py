@@ -226,6 +226,14 @@ def test_saturated_site_delivers_within_the_grace_period(clock):
         assert deliveries.max() < DEADLINE + compute_grace_seconds(DEADLINE)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="OTHER-1073: three short uploads narrow a worker's window"
+)
+def test_large_saturated_site_delivers_within_the_grace_period(clock):
+    for _, deliveries in simulate_site(clock, [6.0] * 30, worker_count=64)[8:]:
+        assert deliveries.max() < DEADLINE + compute_grace_seconds(DEADLINE)
+
+
 def test_window_follows_the_link_despite_a_burst_and_slow_senders():
     queued = [TimedUpload(i / 100, (i + 1) / 100, 1000) for i in range(80)]
     burst = [TimedUpload(5.0, 5.001, 1000)] * 10

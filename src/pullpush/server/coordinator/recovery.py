@@ -37,7 +37,7 @@ from pullpush.server.coordinator.first_membership import choose_first_membership
 from pullpush.server.coordinator.log_registration import fence_earlier_logs, is_log_registered
 from pullpush.server.coordinator.placement import choose_slice_count
 from pullpush.server.coordinator.replica_group import ReplicaGroup
-from pullpush.server.coordinator.rule_state import RuleState
+from pullpush.server.coordinator.rule_state import RuleState, check_audit_state_size
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import Slicing, compute_model_hash
 from pullpush.storage.replica_source import ReplicaSource
@@ -235,6 +235,8 @@ async def _read_rule_state(source: ReplicaSource, head: Record) -> RuleState:
 
 def _create_first_record(config: Config, membership: Membership, epoch: int, generation: int) -> Record:
     tensors, layout = load_initial_model(config.initial_model_path)
+    if config.algorithm.rule == "audited":
+        check_audit_state_size(config.worker_count, len(layout.get_specs("parameter")))
     model_hash = compute_model_hash(tensors)
     manifest = Manifest(
         format_version=FORMAT_VERSION,
