@@ -45,7 +45,7 @@ class StubTransport:
     def __init__(self, **rates):
         self.rates = rates
         self.byte_counts, self.request_counts, self.max_request_counts = Counter(), Counter(), {}
-        self.missing_until = {}
+        self.missing_until, self.factors = {}, {}
 
     def get_replicas(self):
         return {name: SimpleNamespace(name=name, site=name) for name in self.rates}
@@ -54,7 +54,7 @@ class StubTransport:
     async def request(self, name, path, idle_seconds):
         async def iterate_body():
             for _ in range(BLOB_BYTES // len(CHUNK)):
-                await asyncio.sleep(len(CHUNK) / self.rates[name])
+                await asyncio.sleep(len(CHUNK) / (factor * self.rates[name]))
                 self.byte_counts[name] += len(CHUNK)
                 content.total_bytes += len(CHUNK)
                 yield CHUNK
@@ -62,6 +62,8 @@ class StubTransport:
         async def read_chunk():
             return await anext(chunks), False
 
+        factors = self.factors.get(name, [1])
+        factor = factors[min(self.request_counts[name], len(factors) - 1)]
         self.request_counts[name] += 1
         if not self.rates[name] or self.request_counts[name] > self.max_request_counts.get(name, math.inf):
             raise UnavailableError(f"{name} is unreachable")
@@ -87,6 +89,7 @@ def reader(request, monkeypatch):
         monkeypatch.setattr(transfer_monitor, "time", SimpleNamespace(monotonic=runner.get_loop().time))
         yield SimpleNamespace(
             rates=transport.rates,
+            factors=transport.factors,
             missing_until=transport.missing_until,
             get_time=runner.get_loop().time,
             max_request_counts=transport.max_request_counts,
@@ -118,8 +121,16 @@ def test_running_transfer_moves_to_a_faster_replica(reader):
 
 def test_interrupted_transfer_returns_to_the_slow_replica_if_no_other_serves_it(reader):
     reader.rates.update(a=BLOB_BYTES / 60, c=0)
-    reader.max_request_counts.update(b=1)  # It answers only the probe.
+    reader.max_request_counts.update(b=2)  # It answers only the probes.
     assert BLOB_BYTES < reader.read_blobs(1)["a"] < 2 * BLOB_BYTES
+
+
+@pytest.mark.parametrize(("own_factors", "other_factors"), [([1, 2.5], [3.5]), ([1], [4, 1])])
+def test_unequal_flows_on_a_shared_link_interrupt_no_transfer(reader, own_factors, other_factors):
+    """The factors are those of a replica's consecutive requests, and the last one repeats."""
+    reader.rates.update(dict.fromkeys("abc", BLOB_BYTES / 20))
+    reader.factors.update(a=own_factors, b=other_factors)
+    assert reader.read_blobs(1)["b"] < BLOB_BYTES
 
 
 @pytest.mark.parametrize("blob_seconds", [2, 60])

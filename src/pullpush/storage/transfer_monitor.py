@@ -20,6 +20,7 @@ SAMPLE_SECONDS = 6.0
 ACCEPTED_SECONDS = 60.0
 """If no replica was faster, the next comparison waits this long unless the rate halves. Probes share the slow link."""
 MIN_SPEEDUP = 3
+CONFIRMATION_COUNT = 2
 MIN_BLOB_BYTES = 32 * 1024  # The time of a smaller transfer measures latency.
 MAX_PROBED_RATE = 12.5e6
 """In bytes per second. A faster replica is never compared, so a site with a healthy one sends no probe elsewhere."""
@@ -131,33 +132,39 @@ class TransferMonitor:
 
     async def _compare_replicas(self, name: str, path: str, rate: float) -> None:
         sample, others = self._samples[name], [other for other in self._list_replicas() if other != name]
-        # If `name` itself passes the probe, the cause of the low `rate` has ended.
-        if not others or await self._probe_replica(name, path, rate):
+        if not others:
             return
-        for other in others:
-            if await self._probe_replica(other, path, rate):
-                _logger.info("reading last from %s: it sends %.1f Mbit/s, and %s is faster", name, rate * 8e-6, other)
-                sample.demoted_at = time.monotonic()
-                self._demote_replica(name)
-                for transfer in sample.transfers:
-                    if (
-                        transfer.is_interruptible
-                        and MIN_SPEEDUP * (transfer.size - transfer.byte_count) > transfer.size
-                    ):
-                        transfer.is_interruptible = False
-                        transfer.timeout.reschedule(0)
+        # One flow can stall on a congested link that all replicas share, so a new flow of `name` is the reference.
+        for _ in range(CONFIRMATION_COUNT):
+            if (own_rate := await self._probe_replica(name, path, rate)) == math.inf:
+                return  # The cause of the low `rate` has ended.
+            rate = max(rate, own_rate)
+            while others and await self._probe_replica(others[0], path, rate) < math.inf:
+                del others[0]
+            if not others:
+                sample.accepted_at, sample.accepted_rate = time.monotonic(), rate
                 return
-        sample.accepted_at, sample.accepted_rate = time.monotonic(), rate
+        _logger.info("reading last from %s: it sends %.1f Mbit/s, and %s is faster", name, rate * 8e-6, others[0])
+        sample.demoted_at = time.monotonic()
+        self._demote_replica(name)
+        for transfer in sample.transfers:
+            if transfer.is_interruptible and MIN_SPEEDUP * (transfer.size - transfer.byte_count) > transfer.size:
+                transfer.is_interruptible = False
+                transfer.timeout.reschedule(0)
 
-    async def _probe_replica(self, name: str, path: str, rate: float) -> bool:
-        """Returns whether `name` sends `path` at MIN_SPEEDUP times `rate`. A small blob is read repeatedly."""
-        remaining_bytes = min(rate * SAMPLE_SECONDS, MAX_PROBE_BYTES)
+    async def _probe_replica(self, name: str, path: str, rate: float) -> float:
+        """Returns the rate at which `name` sends `path`, or infinity once that reaches MIN_SPEEDUP times `rate`.
+
+        A small blob is read repeatedly.
+        """
+        byte_count, max_count = 0, min(rate * SAMPLE_SECONDS, MAX_PROBE_BYTES)
+        timeout_seconds = max_count / (MIN_SPEEDUP * rate)
         with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
-            async with asyncio.timeout(remaining_bytes / (MIN_SPEEDUP * rate)):
+            async with asyncio.timeout(timeout_seconds):
                 while True:
                     async with self._transport.request(name, path, idle_seconds=None) as response:
                         async for chunk in response.content.iter_any():
-                            remaining_bytes -= len(chunk)
-                            if remaining_bytes <= 0:
-                                return True
-        return False
+                            byte_count += len(chunk)
+                            if byte_count >= max_count:
+                                return math.inf
+        return byte_count / timeout_seconds
