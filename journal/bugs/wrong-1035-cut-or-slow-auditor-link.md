@@ -27,6 +27,8 @@ Up to f such workers looked like attackers, were suspended after a minute, and r
 
 A worker relays once its direct attempts have failed for 1.5 s. Relaying at the first refusal was wrong: the order often reaches the worker before the task reaches the auditor. The leader stores nothing, refunds only the bytes that the auditor takes, and an auditor takes three such uploads for each audit.
 
+On a congested link to the auditor, a handshake can outlast 1.5 s, so one worker relayed and overtook the others of its site, and ten contributions lost their weight. A relayed state is therefore no witness while a direct upload is running.
+
 **Cost.** Each audit of such a worker takes about 2 s longer, and its state crosses the leader's link twice. An attacker can make its own states do so too. An auditor holds one more request at the leader for each state that takes over 1 s.
 
 **What remains.** A site of at most f workers whose link carries less than a third of what others do, and less than a state in 30 s plus 1 s per 5 MB, is suspended. An attacker that trickles its state sends the same bytes at the same times.

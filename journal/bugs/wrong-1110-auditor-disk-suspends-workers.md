@@ -28,9 +28,11 @@ A replay that was killed for lack of memory, or that reached a file which only t
 | Compare the peak memory with the control run's | A large batch has a larger peak too, and a failed allocation has none. |
 | **Check that the state cannot be the cause** | Chosen. |
 
-A state is *regular* if its optimizer has only numbers and dense tensors that broadcast to their parameters, and its cursor is within twice the run's length. Then a SIGKILL, a failed allocation and any OSError are the auditor's fault, and the audit is `lost`. Other states, such as Shampoo's, are judged by the control run as before.
-A state whose *values* make a model allocate more could still escape. So a worker counts as unaudited once two of its audits in a row are lost on auditors that replay others, and the run then ends as degraded.
+A state is *regular* if its optimizer has only numbers and dense tensors that broadcast to their parameters, and its cursor is within the run's length. Then a SIGKILL and a failed allocation are the auditor's fault, and the audit is `lost`. Other states, such as Shampoo's, are judged by the control run as before.
+A state whose *values* make a model allocate more could still escape. So a worker counts as unaudited once two of its audits in a row are lost on auditors that replay others, and the run then ends as degraded. It also counts as overdue, which holds a suspect's weight.
 
-**What remains.** A wrapper that hides the signal, as torchrun does, leaves a kill to the control run.
+**A wrong first version** excused every OSError too, and any position within twice the run's length. A test on real processes forged a position beyond the last file of a function loader: all ten audits were lost, and the attacker kept its weight. A tighter position would not do, since a forged epoch can select a missing file too. That part is undone.
 
-**Tests.** `test_lack_of_memory_or_of_a_file_counts_against_a_worker_only_if_its_state_is_irregular` in tests/auditor/test_hostile_input.py, and `test_worker_whose_audits_are_lost_while_others_pass_counts_as_unaudited` in tests/server/test_missing_states.py.
+**What remains.** A file that only the auditor lacks is [a wrong copy](wrong-625-wrong-copy-on-only-auditor.md), and suspends the worker unless the retry goes to another auditor. A wrapper that hides the signal, as torchrun does, leaves a kill to the control run.
+
+**Tests.** `test_lack_of_memory_counts_against_a_worker_only_if_its_state_is_irregular` in tests/auditor/test_hostile_input.py, and `test_worker_whose_audits_are_lost_while_others_pass_counts_as_unaudited` in tests/server/test_missing_states.py.

@@ -18,10 +18,11 @@ All came from matching an auditor with a worker's *newest* claim, and from a gue
 - Each audit goes to an auditor with the environment of its own round. Of an audit that spans a change, only the last round is replayed, and it clears no suspect.
 - An audit is dropped once no *listed* auditor has its environment, which the roster stores. An absent auditor's environment is thus not obsolete.
 - An accused worker whose second replay is dropped is suspended until a later round passes, and has no failure counted.
-- One round in the environment of absent auditors makes a worker count as unaudited until one returns, like an honest worker of that type. Its other rounds are audited meanwhile.
+- One round in the environment of absent auditors makes a worker count as unaudited for ten rounds, like an honest worker of that type. Its other rounds are audited meanwhile.
 
+At first that lasted until an auditor returned. A test of an upgrade in which one auditor stayed down then ended as degraded, although every worker was audited. An attacker that claims the absent type in under a tenth of its rounds thus does not degrade the run.
 Refusing a change into such an environment was rejected: in a rolling upgrade, an honest worker would lose its index because an auditor has crashed.
 
-**Cost.** An auditor that restarts with a wrong environment, and is the only one, turns a conviction into a suspension. A new leader forgets who has claimed an absent environment before its last three rounds.
+**Cost.** An auditor that restarts with a wrong environment, and is the only one, turns a conviction into a suspension. A new leader forgets who has claimed an absent environment.
 
 **Tests.** `test_new_environment_on_all_machines_suspends_nobody` and the three tests after it in `tests/server/test_missing_states.py`.

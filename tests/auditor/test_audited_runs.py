@@ -1,6 +1,5 @@
 """Real workers, servers and auditors: a deviation is convicted, and an honest worker passes whatever happens to it."""
 
-import itertools
 import os
 import re
 import signal
@@ -83,36 +82,33 @@ def test_honest_workers_pass_under_faults(tmp_path, scenario):
     assert len(members) < 3 * (len(run.records) - 1), "no worker missed a round"
 
 
+def log_state(current, state):
+    print(f"round {current.number} continues from {state.resets.first_round}", flush=True)
+
+
 def train_with_nan_batch(index):
     """Worker 0 has a NaN in one batch of 40, and so in one round of five."""
     model = audited_script.create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
     batches = list(torch.randn(40, 8, 3, 6, 6, generator=torch.Generator().manual_seed(index)))
     batches[20][: index == 0] = torch.nan
-    for images in Worker(model, optimizer).iterate(batches):
+    for images in Worker(model, optimizer, on_round_start=log_state).iterate(batches):
         optimizer.zero_grad()
         model(images).square().mean().backward()
         optimizer.step()
 
 
 def test_worker_skips_the_batches_of_a_diverged_round_and_does_not_reset(tmp_path):
-    """WRONG-1043. An audit spans a missed round only if no reset has followed it."""
-
-    def list_sealed_rounds():
-        return [record.round for record in run.records if any(member.worker == 0 for member in record.sealed)]
-
-    def has_spanning_audit():
-        rounds = list_sealed_rounds()
-        gaps = {pair for pair in itertools.pairwise(rounds) if pair[1] > pair[0] + 1}
-        return len(gaps.intersection(event.rounds for event in run.events if event.worker == 0)) > 0
-
-    with start_audited_run(tmp_path, "sgd", worker_count=3, quorum=2) as run:
+    """WRONG-1043. The quorum needs worker 0, so it repeats each diverged round. Round 2 precedes its first NaN."""
+    with start_audited_run(tmp_path, "sgd", worker_count=2, quorum=2) as run:
         run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_with_nan_batch))
-        for index in range(3):
+        for index in range(2):
             run.start_process(f"worker-{index}", partial(train_with_nan_batch, index))
-        run.wait_until(has_spanning_audit)
+        run.wait_until(lambda: any(event.worker == 0 and event.rounds[-1] % 4 == 2 for event in run.events))
+        run.wait_until(lambda: len(run.records) > 20)
         assert run.count_verdicts().keys() == {"passed"}, run.describe_state()
-    assert any(record.refusals.get(0) == "non-finite" for record in run.records)
+    assert all(run.read_log("worker-0").count(f"round {number} continues") == 2 for number in (3, 7, 11))
+    assert set(re.findall(r"round (?:[2-9]|1\d) continues from (\d+)", run.read_log("worker-0"))) == {"1"}
 
 
 def test_warm_start_passes_after_its_calibration_round(tmp_path):
@@ -139,10 +135,6 @@ def train_until_round(stop_round):
     """Logs where each round's state began. In `stop_round` it exits, once the state is stored."""
     model = audited_script.create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
-
-    def log_state(current, state):
-        print(f"round {current.number} continues from {state.resets.first_round}", flush=True)
-
     worker = Worker(model, optimizer, on_round_start=log_state)
     for images, labels in worker.iterate(audited_script.create_loader("sgd", worker.index)):
         if worker.round.number == stop_round:

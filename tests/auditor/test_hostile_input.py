@@ -473,7 +473,7 @@ def test_disk_without_room_for_an_intermediate_state_is_not_the_workers_fault(re
     [
         ("write_message", errno.EACCES, "lost"),
         ("find_bound_violation", errno.ENOSPC, "lost"),
-        ("find_bound_violation", errno.ENOENT, "lost"),
+        ("find_bound_violation", errno.ENOENT, "missing_state"),
     ],
 )
 def test_error_that_spares_the_control_run_is_lost_unless_a_state_can_cause_it(
@@ -497,7 +497,7 @@ FAILURES = {
     "kill": lambda: os.kill(os.getpid(), signal.SIGKILL),
     "torch": lambda: torch.empty(2**60, dtype=torch.uint8),
     "numpy": lambda: np.empty(2**60, np.uint8),
-    "file": partial(raise_os_error, errno.ENOENT),
+    "fork": partial(raise_os_error, errno.ENOMEM),
 }
 
 
@@ -514,12 +514,10 @@ def reshape_momentum(array):
     [
         *((failure, None, None) for failure in FAILURES),
         ("kill", "optimizer.structure", reshape_momentum),
-        ("file", "data.position", lambda array: array + 2**40),
+        ("numpy", "data.position", lambda array: array + 5000 * 8),
     ],
 )
-def test_lack_of_memory_or_of_a_file_counts_against_a_worker_only_if_its_state_is_irregular(
-    recorded, failure, name, forge
-):
+def test_lack_of_memory_counts_against_a_worker_only_if_its_state_is_irregular(recorded, failure, name, forge):
     """WRONG-1110. The control run does not fail."""
 
     def fail_with_state(index):

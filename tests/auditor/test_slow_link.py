@@ -64,3 +64,20 @@ def test_upload_outlasts_the_timeout_if_it_keeps_its_pace(
             assert (waiting.result(), clock.now, upload.done()) == (problem, expected_seconds, not problem)
 
     asyncio.run(receive_slowly())
+
+
+@pytest.mark.parametrize("is_other_relayed", [False, True])
+def test_relayed_state_is_no_witness_against_a_direct_upload(tmp_path, is_other_relayed):
+    async def receive_both():
+        inbox, streams = StateInbox(100, Mock()), [asyncio.StreamReader() for _ in range(2)]
+        with (
+            inbox.expect_state(0, 1, "a", tmp_path / "0") as slow,
+            inbox.expect_state(1, 1, "b", tmp_path / "1") as fast,
+        ):
+            streams[1].feed_data(b"x")
+            uploads = [inbox._store_upload(slow, 1, streams[0], is_relayed=is_other_relayed)]
+            uploads.append(inbox._store_upload(fast, 1, streams[1], is_relayed=True))
+            await asyncio.wait(list(map(asyncio.create_task, uploads)), return_when=asyncio.FIRST_COMPLETED)
+            return inbox.has_bypassed_others(fast)
+
+    assert asyncio.run(receive_both()) != is_other_relayed

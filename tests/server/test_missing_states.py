@@ -146,6 +146,15 @@ def test_rolling_upgrade_with_failovers_suspends_nobody(seed):
     assert leader.dispatcher.history.state.standings.verified_rounds.min() > 72
 
 
+def test_auditor_that_does_not_return_from_an_upgrade_leaves_nobody_unaudited():
+    leader = SimulatedLeader(["a"] * 6, 0)
+    leader.run_rounds(5)
+    leader.environment, leader.stopped_auditors = {"threads": "2"}, {"auditor-1"}
+    leader.start_term()
+    leader.run_rounds(60)
+    assert (leader.list_failures(), leader.list_unaudited()) == ([], [])
+
+
 def test_worker_that_is_accused_during_an_upgrade_is_suspended_until_a_later_round_passes():
     """WRONG-1143"""
     leader = SimulatedLeader(["a"] * 6, 0, auditor_count=1)
@@ -190,6 +199,7 @@ def test_worker_whose_audits_are_lost_while_others_pass_counts_as_unaudited():
     leader.unreplayable_workers.add(0)
     leader.run_rounds(90)
     assert (leader.list_failures(), leader.list_unaudited()) == ([], [0])
+    assert leader.dispatcher.pool.find_overdue() == {0}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1313: an attacker that trickles sends the same")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import tempfile
 import time
 from collections import defaultdict
@@ -139,6 +140,8 @@ class Replayer:
                             return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
                     audit.is_stalled, audit.awaited = False, None
                     audit.state_seconds = delivery.received_at - delivery.expected_at
+                    if self.inbox.has_bypassed_others(delivery):
+                        audit.state_seconds = math.inf
                     size_ratio = state_size / state_path.stat().st_size
                     audit.transfer_seconds = audit.state_seconds * max(size_ratio, 1)
             chains = _split_at_restarts(rounds)

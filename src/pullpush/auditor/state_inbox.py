@@ -56,6 +56,8 @@ class Delivery:
     """When the newest byte arrived."""
     charged_seconds: float = 0.0
     """The time that counts toward the timeout."""
+    is_relayed: bool = False
+    """Whether the newest upload has come through the leader."""
     expected_size: int = 0
     received_fraction: float = 0.0
     """The largest fraction of a state that one upload has delivered."""
@@ -130,6 +132,12 @@ class StateInbox:
         seconds = delivery.charged_seconds - started_seconds
         return delivery.problem if delivery.is_done else f"the worker sent {sent} in {seconds:.0f} s"
 
+    def has_bypassed_others(self, delivery: Delivery) -> bool:
+        """Returns whether `delivery` came through the leader, and so says nothing about a running direct upload."""
+        return delivery.is_relayed and any(
+            other.uploads and not other.is_relayed for other in self._deliveries.values()
+        )
+
     async def receive_state(self, call: Call, host: str) -> bool:
         """Handles STORE_STATE. A restarted worker's upload replaces any unfinished earlier upload."""
         delivery = self._deliveries.get(tuple(call.arguments))
@@ -137,7 +145,7 @@ class StateInbox:
             # A reply would be sent only after the whole body, with which a worker could saturate the link.
             call.connection.abort()
             raise RefusedError("unknown-audit", "this auditor expects no such state from this host")
-        await self._store_upload(delivery, call.request.content_length or 0, call.request.content)
+        await self._store_upload(delivery, call.request.content_length or 0, call.request.content, is_relayed=False)
         return True
 
     async def _fetch_state(self, delivery: Delivery) -> None:
@@ -150,15 +158,18 @@ class StateInbox:
                     upload_count += 1
                     # A later upload cancels only this task.
                     size, content = response.content_length or 0, response.content
-                    await asyncio.gather(self._store_upload(delivery, size, content), return_exceptions=True)
+                    await asyncio.gather(
+                        self._store_upload(delivery, size, content, is_relayed=True), return_exceptions=True
+                    )
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _store_upload(self, delivery: Delivery, size: int, content: StreamReader) -> None:
+    async def _store_upload(self, delivery: Delivery, size: int, content: StreamReader, *, is_relayed: bool) -> None:
         if delivery.is_done:
             return
         for upload in delivery.uploads:
             upload.cancel()
         delivery.uploads = [task] if (task := asyncio.current_task()) else []
+        delivery.is_relayed = is_relayed
         if size == 0:
             delivery.problem = "the worker no longer has the state"
         elif size > self.max_state_size:

@@ -24,7 +24,7 @@ _KILL_CODES = -signal.SIGKILL, 128 + signal.SIGKILL
 
 
 def set_state_trusted(directory: Path, is_trusted: bool) -> None:
-    """Records whether the replay's state is known to need only the memory and the files that an honest one needs."""
+    """Records whether the replay's state is known to need only the memory that an honest one needs."""
     with record_file_faults(directory):
         if is_trusted:
             (directory / _UNTRUSTED_NAME).unlink(missing_ok=True)
@@ -38,8 +38,8 @@ def _find_error_number(error: BaseException, directory: Path) -> int | None:
         return error.errno
     if (directory / _UNTRUSTED_NAME).exists() or not (directory / "ready").exists():
         return None
-    if isinstance(error, OSError):  # A loader's process raises its error again without the number.
-        return error.errno or errno.EIO
+    if isinstance(error, OSError):  # Even a position within the run can select a file that does not exist.
+        return errno.ENOMEM if error.errno == errno.ENOMEM else None
     is_memory_error = isinstance(error, MemoryError) or type(error).__name__ == "OutOfMemoryError"
     return errno.ENOMEM if is_memory_error or _MEMORY_ERROR_PATTERN.match(str(error)) else None
 

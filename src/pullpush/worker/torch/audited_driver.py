@@ -8,14 +8,9 @@ from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.audit.bounds import find_bound_violation
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
-from pullpush.worker.torch.claiming_driver import ClaimingDriver
+from pullpush.worker.torch.claiming_driver import MAX_SKIP_COUNT, ClaimingDriver
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.round_driver import RoundHooks
-
-_MAX_SKIP_COUNT = 2
-"""After this many diverged rounds from one state, the next divergence resets it. The data or the state can be the
-cause, and only other data can tell.
-"""
 
 _logger = logging.getLogger(__name__)
 
@@ -30,8 +25,8 @@ class AuditedDriver(ClaimingDriver):
         self._environment_hash = ""
         self._state_hash: Future[str] | str = ""
         """The future of the starting state's hash, or the result of `reset_state`, whose state is not stored."""
-        self._skipped_nonces: list[str] = []
-        """The sealed nonce at each of the last rounds whose batches were skipped."""
+        self._divergence_counts: dict[str, int] = {}
+        """By the newest sealed nonce: the rounds that have diverged since."""
 
     def begin_round(self) -> None:
         local_round = self._local_round
@@ -76,16 +71,17 @@ class AuditedDriver(ClaimingDriver):
             if link.absorbed_nonce == sealed_nonce:
                 violation = find_bound_violation(state, self._array_worker.algorithm, current.spread, is_own=True)
                 return None if has_diverged or violation else state
-        elif not link.store.register_restart(sealed_nonce):
+        else:
+            self._divergence_counts = {sealed_nonce: MAX_SKIP_COUNT}  # The previous process may have skipped.
+            if not link.store.register_restart(sealed_nonce):
+                return None
+        self._divergence_counts = {sealed_nonce: self._divergence_counts.get(sealed_nonce, 0) + has_diverged}
+        if self._divergence_counts[sealed_nonce] > MAX_SKIP_COUNT:
             return None
         # The last round was not sealed, or was another process's, so the stored state replaces its effects.
         if (stored := link.store.load_successor(sealed_nonce, current.number)) is None:
             return None
-        if has_diverged:  # The same batches would diverge again. A replay allows one skip for each missed round.
-            is_repeated = local_round.round and local_round.round.number == current.number
-            if is_repeated or self._skipped_nonces.count(sealed_nonce) == _MAX_SKIP_COUNT:
-                return None
-            self._skipped_nonces = [*self._skipped_nonces, sealed_nonce][-_MAX_SKIP_COUNT:]
+        if has_diverged:  # The same batches would diverge again.
             stored = stored.skip_batches(self._count_round_batches())
         try:
             local_round.import_state(stored)

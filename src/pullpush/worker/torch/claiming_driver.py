@@ -8,6 +8,11 @@ from pullpush.worker.torch.input_digests import update_draw_digest
 from pullpush.worker.torch.local_round import LocalWork
 from pullpush.worker.torch.round_driver import RoundDriver
 
+MAX_SKIP_COUNT = 2
+"""A worker skips the batches of this many diverged rounds from one state, and then resets. The data or the state can be
+the cause, and only other data can tell.
+"""
+
 
 class ClaimingDriver(RoundDriver):
     """A driver that tracks a round's claim. A subclass decides the end of a round in `_has_enough_steps`."""

@@ -22,7 +22,7 @@ from pullpush.worker.audit.offline_worker import OfflineWorker
 from pullpush.worker.audit.replay_files import ReplayedRound, ReplayJob, ReplayResult, wait_for_job, write_message
 from pullpush.worker.round_arrays import Outcome, Round, create_round
 from pullpush.worker.state import CarriedState
-from pullpush.worker.torch.claiming_driver import ClaimingDriver
+from pullpush.worker.torch.claiming_driver import MAX_SKIP_COUNT, ClaimingDriver
 from pullpush.worker.torch.local_round import LocalRound, LocalWork
 from pullpush.worker.torch.round_driver import RoundHooks
 
@@ -118,12 +118,12 @@ class ReplayDriver(OfflineDriver):
         claimed = _describe_contribution(expected, len(worker.arrays.slicing.parameter_indices))
         names = [name for name, value in actual.items() if value != claimed[name]]
         if expected.next_state_hash is not None:
-            missed_count = max((expected.next_round or 0) - replayed.commit.round - 1, 0)
-            state = state.drop_offset() if missed_count else state
-            counts = (count * self._count_round_batches() for count in range(missed_count + 1))
+            has_missed = expected.next_round != replayed.commit.round + 1
+            state = state.drop_offset() if has_missed else state
+            counts = (count * self._count_round_batches() for count in range(MAX_SKIP_COUNT + 1))
             next_state = state.find_skipped_state(expected.next_state_hash, counts)
             names += ["next state"] * (next_state is None)
-            if next_state and missed_count and not names:
+            if next_state and (has_missed or next_state is not state) and not names:
                 self._local_round.import_state(state := next_state)
         if names:
             # The digest must not depend on `next_round`, which a second replay may know and the first may not.
@@ -175,7 +175,7 @@ class ReplayDriver(OfflineDriver):
                     state = self._clear_state(state, current)
                 set_state_trusted(worker.directory, False)
                 self._local_round.import_state(state)
-                set_state_trusted(worker.directory, self._is_regular(state, current))
+                set_state_trusted(worker.directory, self._is_regular(state))
                 if keys := set(self._local_round.list_group_keys()).difference(self._job.group_keys):
                     return f"the state sets the optimizer's option {min(keys)!r}, which no step changes"
                 return find_bound_violation(state, worker.algorithm, current.spread, is_own=False)
@@ -183,11 +183,15 @@ class ReplayDriver(OfflineDriver):
             return str(error)
         return None
 
-    def _is_regular(self, state: CarriedState, current: Round) -> bool:
-        """Returns whether the imported `state` needs no more memory, and no other data, than an honest one can."""
-        limit = 2 * (self._array_worker.config.run.rounds + current.number) * self._count_round_batches()
-        cursor = {name: array for name, array in state.arrays.items() if name.startswith("data.")}
-        is_valid = all(-(name == "data.epoch") <= array.min() <= array.max() <= limit for name, array in cursor.items())
+    def _is_regular(self, state: CarriedState) -> bool:
+        """Returns whether the imported `state` needs no more memory than an honest one can."""
+        batch_count = self._array_worker.config.run.rounds * self._count_round_batches()
+        limits = {"data.position": batch_count - self._count_round_batches(), "data.epoch_shift": 3 * batch_count}
+        is_valid = all(
+            -(name == "data.epoch") <= array.min() <= array.max() <= limits.get(name, batch_count)
+            for name, array in state.arrays.items()
+            if name.startswith("data.")
+        )
         return is_valid and self._local_round.has_regular_optimizer_state()
 
     def _clear_state(self, state: CarriedState, current: Round) -> CarriedState:

@@ -29,6 +29,10 @@ from pullpush.server.coordinator.audits.weighing import get_claim
 
 ABSENCE_SECONDS = 10.0
 """An auditor that has not polled for this long is absent, and its audits are lost."""
+_UNSERVED_ROUND_COUNT = 10
+"""A worker counts as unaudited for this many rounds after one that only absent auditors can replay. An honest worker
+has such rounds before an upgrade, so they must not count for long.
+"""
 
 
 @dataclass
@@ -102,8 +106,10 @@ class AuditorPool:
         """By environment: the workers with a round in it that an audit can name. An accused worker has one round."""
         self.moved_workers: list[int] = []
         """The workers whose rounds are in several environments."""
-        self._unserved: dict[str, set[int]] = {}
-        """By listed environment without a live auditor: the workers that have claimed it meanwhile."""
+        self._rounds: dict[int, int] = {}
+        """By worker: its newest round."""
+        self._unserved: dict[int, tuple[str, int]] = {}
+        """By worker: its newest environment that only absent auditors have, and its last round in it."""
         self._is_new: Mask = np.zeros(0, np.bool_)
         """By worker: whether it has no round yet."""
         self._sites = self._environment_hashes = np.array([], np.str_)
@@ -130,6 +136,7 @@ class AuditorPool:
         entries = map(history.ledger.contributions.get, range(len(worker_sites)))
         self._environment_hashes = np.array([get_claim(row[-1]).environment_hash if row else "" for row in entries])
         self._is_new = ~np.isin(np.arange(len(worker_sites)), list(history.ledger.contributions))
+        self._rounds = {worker: row[-1].header.round for worker, row in history.ledger.contributions.items()}
         self._claimants, self.moved_workers = defaultdict(list), []
         accused_rounds = {worker: entry.round for worker, entry in history.ledger.accusations.items()}
         for worker, row in history.ledger.contributions.items():
@@ -299,17 +306,28 @@ class AuditorPool:
     def find_audited(self, now: float) -> Mask:
         """Returns by worker whether a working auditor can replay its rounds, and has not missed its last state.
 
-        One round in the environment of absent auditors counts until one returns, or an attacker would alternate.
+        A round in the environment of absent auditors counts for several rounds, or an attacker would alternate.
         """
         listed, live = self.list_environment_hashes(now)
+        if absent := listed - live:
+            workers = np.flatnonzero(np.isin(self._environment_hashes, list(absent))).tolist()
+            self._unserved |= {worker: (self._environment_hashes[worker], self._rounds[worker]) for worker in workers}
         self._unserved = {
-            key: self._unserved.get(key, set()).union(self._claimants.get(key, ())) for key in listed - live
+            worker: (key, number)
+            for worker, (key, number) in self._unserved.items()
+            if key in absent and 0 <= self._rounds.get(worker, -1) - number < _UNSERVED_ROUND_COUNT
         }
         is_audited = self.find_working(now)
-        is_audited[[worker for workers in self._unserved.values() for worker in workers]] = False
-        is_audited[[worker for worker, count in self._lost_counts.items() if count > 1]] = False
+        is_audited[[*self._unserved, *self._list_unreplayable()]] = False
         is_audited[list(self.missing_states.find_unanswered())] = False
         return is_audited
+
+    def find_overdue(self) -> set[int]:
+        """Returns the workers whose state is overdue, or whose replays keep failing, whoever is at fault."""
+        return self.missing_states.find_overdue().union(self._list_unreplayable())
+
+    def _list_unreplayable(self) -> list[int]:
+        return [worker for worker, count in self._lost_counts.items() if count > 1]
 
     def find_working(self, now: float, excluded_name: str = "") -> Mask:
         """Returns by worker whether a live auditor, whose newest audit did not fail, can replay its rounds."""

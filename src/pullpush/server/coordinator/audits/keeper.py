@@ -155,7 +155,7 @@ class AuditKeeper:
             shard_sizes=config.shard_sizes,
             is_in_use=~np.isin(np.arange(config.worker_count), roster.drained_indices),
             has_auditor=self._dispatcher.pool.find_audited(time.monotonic()) | ~self._find_admitted(),
-            overdue_workers=tuple(self._dispatcher.pool.missing_states.find_overdue()),
+            overdue_workers=tuple(self._dispatcher.pool.find_overdue()),
             sites=tuple(config.worker_sites) if any(spec.site for spec in roster.auditors) else (),
             has_other_shards=len({(other.file_ids, other.shard_sizes) for other in memberships}) > 1,
             events=self._list_events(),
