@@ -38,6 +38,23 @@ The worker's state, the rule and the second replay had all changed. The machine 
 The three failures were states that did not arrive in two timeouts of 30 s. Killed workers of that run took 60 to 120 s to return. `audit_soak` spends most of its CPU time on restarts, so it was stopped early, and its histories were checked from the disks.
 Its scenarios `function`, `added-group` and `loader-workers` were not run again.
 
+### At 32 workers
+
+32 workers in two sites, 3 auditors, 2 spares, 3-bit sums, log-normal shard sizes and the SQLite log, on four shared cores. The revision was 609aeb91 with the fix of WRONG-1310. It precedes the fixes of WRONG-1311 to WRONG-1315, and the last ones of WRONG-1043 and WRONG-1110.
+
+```sh
+python -m benchmarks.honest_audits DIRECTORY --seconds 2900 --seed 3 --workers 32 --auditors 3 --spares 2 --no-etcd \
+  --set algorithm.download_bits=3 --step-seconds 0.7 --mean-gap-seconds 30 --faults kill-worker pause-worker kill-auditor \
+  pause-auditor kill-leader pause-leader kill-aggregator kill-replay cut-worker cut-site edit-shards
+```
+
+**All 10,311 verdicts were `passed`, and nobody was suspended, convicted, retired or replaced.** They covered 7,820 contributions in 272 rounds; a round can be both picked and pinned. Another 61 audits were lost, and 3 missed a state at the first try. The largest correction error was 0.24 tolerances.
+The 92 faults were 18 cuts of links to auditors, 8 spells of killed replays, 13 kills or pauses of an auditor, 14 of the leader, 20 of a worker, 16 kills of an aggregator and 3 edits of the shard sizes. No pause exceeded 6 s, and no disk was lost, so WRONG-621 did not come into play.
+
+- The first attempt, on release 0.8.0, had three failed audits among about 50: two of [WRONG-1310](bugs/wrong-1310-edited-shard-sizes-reset-workers.md) and one of [WRONG-1035](bugs/wrong-1035-cut-or-slow-auditor-link.md).
+- That attempt also made one audit in 4 s. Each replay previewed a schedule of 100,000 rounds, and searched all preloaded objects for scalers and schedulers. The benchmark now has a short schedule, and its script keeps those objects frozen. The product still pays about 0.9 s of CPU time for that search.
+- **216 contributions (2.8%) had under half of their weight,** at most 22 of one worker. By round 107, probes had ordered 25 of the 32 workers to reset, since an update of 10 steps consists mostly of momentum. A reset clears the drift correction, which raises the score under label skew, and for 35 rounds no pass raises the allowance. In the seven episodes that I compared, the weight fell 3 to 6 rounds after such an order. That may also explain an earlier run in which a worker had under half weight in 26 of 144 rounds, but its state is gone.
+
 ## Attackers
 
 Release 0.4.0 ran 64 workers on seed 70, with 6 attackers from round 1 and 4% of the contributions audited. The fault-free run reached 78.6%, `shift` 79.0, `label-flip` 78.6, `backdoor` 78.3, `forged-state` 78.4 and `withheld-state` 78.2.

@@ -16,7 +16,7 @@ Absence was decided by the presence check, by the rule's moving averages and by 
 | Whom a spare replaces for the audits | `ReplacementQueue.list_due` and `plan_replacements` | The newest round, the roster's exemptions, and the earlier dismissals. |
 | Whether the run pauses | `dismissals.find_pause_reason` | The roster and the accused. |
 
-`HostPresence` still decides the takeover of a disconnected worker, since runs without audits need it. The queue covers a worker that is connected and not sealed.
+`HostPresence` still decides the takeover of a disconnected worker, since runs without audits need it. The queue covers a worker that is connected and not sealed, unless [more than f are](bugs/wrong-1315-slow-aggregator-uses-up-spares.md).
 
 ## Options for durability
 
