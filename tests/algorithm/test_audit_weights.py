@@ -7,6 +7,7 @@ import pytest
 
 from harness.audit_fleet import AuditFleet
 from pullpush.algorithm.audit import scores
+from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.spares import list_replacements, replace_worker
 from pullpush.algorithm.audit.state import create_state
 from pullpush.algorithm.audit.verdicts import DEGRADED_ROUND_COUNT, Outcome, Verdict, list_unaudited_workers
@@ -307,6 +308,16 @@ def test_round_that_produced_a_preconditioner_of_at_most_f_workers_stays_pinned(
     fleet.run_rounds(3, basis_digests=digests)
     fleet.run_rounds(12, basis_digests=digests, shifts={0: 30})
     assert [pin.rounds for pin in fleet.state.pins.values() if pin.rounds[-1] < 10] == expected
+
+
+@pytest.mark.parametrize(("warmup_round_count", "expected"), [(30, 2.5), (0, 1.25)])
+def test_early_pass_of_a_large_bias_widens_the_clip_in_advance(warmup_round_count, expected):
+    """ACCURACY-624: the verified updates are within the clip."""
+    fleet = AuditFleet(warmup_round_count=warmup_round_count, suspect_share=1.0, alert_suspect_share=1.0)
+    fleet.run_rounds(6, shifts=dict.fromkeys(range(4), 0.7))
+    assert fleet.audit_worker(0) == Verdict.PASSED
+    fleet.policy = AuditPolicy(hold_score=1e9)
+    assert 10 * fleet.run_rounds(shifts={0: 10})[0] == pytest.approx(expected, rel=0.1)
 
 
 def test_early_bias_keeps_its_weight_until_an_audit_fails():

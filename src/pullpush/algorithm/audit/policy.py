@@ -14,6 +14,10 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     failed, and suspects get `alert_suspect_share`. No honest bias has been verified yet, and a warm start learns a new
     class in these rounds.
     """
+    warmup_margin: float = 2.0
+    """In those rounds, unless an audit has failed, a pass of a bias above `hold_score` allows this multiple of it, and
+    of the clip's limit. A new class's bias grows faster than auditors return to its holders.
+    """
     max_reset_rate: float = 0.03
     """Above this moving average of resets per round, a worker keeps `(max_reset_rate / rate) ** 2` of its weight."""
     filters_tensors: bool = True

@@ -109,7 +109,11 @@ def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, 
     standings.verified_rounds[worker] = max(standings.verified_rounds[worker], audit.rounds[-1])
     if audit.is_suspect:  # A single round also matches if its starting state was forged.
         standings.statuses[worker] = Status.ACTIVE
-        standings.allowances[worker] = np.maximum(standings.allowances[worker], fraction * audit.biases - 1)
+        biases = fraction * audit.biases
+        is_warmup = state.round_number <= policy.warmup_round_count and state.failure_round is None
+        if is_warmup and biases[:-1].max() > policy.hold_score:
+            biases = np.append(policy.warmup_margin * biases[:-1], max(biases[-1], policy.warmup_margin**2))
+        standings.allowances[worker] = np.maximum(standings.allowances[worker], biases - 1)
         standings.cleared_resemblances[worker] = max(standings.cleared_resemblances[worker], audit.resemblance)
         if audit.is_tensor_filtered:
             round_count = int(fraction * policy.tensor_exemption_round_count)
