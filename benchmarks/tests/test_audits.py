@@ -5,7 +5,7 @@ import functools
 import pytest
 
 from benchmarks import audits
-from benchmarks.audit_attacks import FORGING_ATTACKS, LEGAL_ATTACKS
+from benchmarks.audit_attacks import FORGING_ATTACKS
 from benchmarks.audit_suites import _ATTACKS, SUITES
 from benchmarks.audits import format_rows, get_reference, run_once
 
@@ -36,10 +36,16 @@ def test_forging_attackers_are_removed_and_honest_workers_are_not(attack):
     assert result["honest_replacement_count"] == 0
 
 
-@pytest.mark.parametrize("attack", [name for name in LEGAL_ATTACKS if not name.startswith("selective")])
+@pytest.mark.parametrize("attack", ["absent", "resets"])
 def test_spares_replace_workers_that_no_replay_objects_to(attack):
     result = run_once(RUN | {"attack": attack, "start_progress": 0.2})
     assert (result["forgery_count"], len(result["removal_delays"])) == (0, 2)
+
+
+def test_workers_that_take_the_minimum_of_steps_keep_their_indices_and_cost_at_most_two_points():
+    result = run_once(RUN | {"attack": "minimum-steps", "start_progress": 0.2})
+    assert (result["forgery_count"], result["removal_delays"]) == (0, [])
+    assert result["accuracy"] > run_once(RUN)["accuracy"] - 2
 
 
 def test_withholding_the_state_only_delays_the_removal():

@@ -102,6 +102,14 @@ def _raise_alert(state: AuditState, worker: int) -> AuditState:
     return replace(state, signature=signature, failure_round=state.round_number, alert_rounds=alert_rounds)
 
 
+def _gets_margin(state: AuditState, worker: int, policy: AuditPolicy) -> bool:
+    """Returns whether `warmup_margin` applies. A large shard is audited often, and could do too much with a margin."""
+    evidence = state.newest_evidence
+    if evidence is None or state.round_number > policy.warmup_round_count or state.failure_round is not None:
+        return False
+    return bool(evidence.nominal_weights[evidence.workers == worker].sum() <= policy.always_audited_weight)
+
+
 def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, policy: AuditPolicy) -> AuditState:
     worker = audit.worker
     fraction = measure_explained_fraction(audit.probe, cleared_sketch) if audit.probe else 1.0
@@ -110,8 +118,7 @@ def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, 
     if audit.is_suspect:  # A single round also matches if its starting state was forged.
         standings.statuses[worker] = Status.ACTIVE
         biases = fraction * audit.biases
-        is_warmup = state.round_number <= policy.warmup_round_count and state.failure_round is None
-        if is_warmup and biases[:-1].max() > policy.hold_score:
+        if _gets_margin(state, worker, policy) and biases[:-1].max() > policy.hold_score:
             biases = np.append(policy.warmup_margin * biases[:-1], max(biases[-1], policy.warmup_margin**2))
         standings.allowances[worker] = np.maximum(standings.allowances[worker], biases - 1)
         standings.cleared_resemblances[worker] = max(standings.cleared_resemblances[worker], audit.resemblance)
