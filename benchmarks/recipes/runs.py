@@ -10,6 +10,7 @@ import os
 import runpy
 import shutil
 import signal
+import threading
 import time
 from functools import partial
 from pathlib import Path
@@ -60,6 +61,8 @@ EXPECTED_DIFFERENCES = {
 """The refusals, which come before round 1, and the open bugs. Each has a part of its message."""
 
 _context = multiprocessing.get_context("forkserver")  # Importing the frameworks takes longer than a run.
+_process_lock = threading.Lock()
+"""`Process.start` polls every child, and of two threads that read one exit code, the second gets 255."""
 
 
 def load_recipes():
@@ -88,21 +91,35 @@ def _start_process(stack, directory, function, variables=()):
     directory.mkdir(parents=True, exist_ok=True)
     _context.set_forkserver_preload([__name__, *_MODULES, "torch._dynamo", "transformers.trainer"])
     process = _context.Process(target=_call_function, args=(function, directory, dict(variables)))
-    process.start()
-    stack.callback(process.join)
-    stack.callback(process.kill)
+    with _process_lock:
+        process.start()
+    stack.callback(_stop_process, process)
     return process
+
+
+def _stop_process(process):
+    with _process_lock:
+        process.kill()
+        process.join()
+
+
+def _get_exit_code(process):
+    with _process_lock:
+        return process.exitcode
 
 
 def _check_exit(exit_code, directory):
     if exit_code:
-        raise ChildProcessError(f"{directory.name} exited: {(directory / 'output.log').read_text().splitlines()[-1]}")
+        lines = (directory / "output.log").read_text().splitlines()
+        raise ChildProcessError(f"{directory.name} exited with {exit_code}: {''.join(lines[-1:])}")
 
 
 def _run_process(directory, function, variables=()):
     with contextlib.ExitStack() as stack:
-        (process := _start_process(stack, directory, function, variables)).join()
-        _check_exit(process.exitcode, directory)
+        process = _start_process(stack, directory, function, variables)
+        while (exit_code := _get_exit_code(process)) is None:
+            time.sleep(0.05)
+        _check_exit(exit_code, directory)
 
 
 def _run_cluster(recipe, scenario, directory):
@@ -126,12 +143,12 @@ def _run_cluster(recipe, scenario, directory):
         workers = ["worker-0", "worker-1"]
         processes = {name: start_process(name) for name in [*config.auditors, *workers]}
         deadline = time.monotonic() + TIMEOUT_SECONDS
-        while any(processes[name].exitcode != 0 for name in workers):
+        while any(_get_exit_code(processes[name]) != 0 for name in workers):
             if time.monotonic() > deadline:
                 raise ChildProcessError(f"the run did not end within {TIMEOUT_SECONDS} s")
             time.sleep(0.05)
             for name, process in processes.items():
-                if (exit_code := process.exitcode) == -signal.SIGKILL and scenario.kill_steps:
+                if (exit_code := _get_exit_code(process)) == -signal.SIGKILL and scenario.kill_steps:
                     if scenario.loses_files:
                         shutil.rmtree(select_worker_state_directory(config) / "loops", ignore_errors=True)
                     processes[name] = start_process(name)
