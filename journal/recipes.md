@@ -23,3 +23,16 @@ Each runs on two real workers and servers: without a fault, with a kill in the f
 | Compare the weights with plain PyTorch's | The data order and the method differ by design. |
 
 **Wrong guess.** Each shard first had one epoch's samples. The worker's pass number then equals the epoch, and a sampler's wrong curriculum passed. A shard now has half of them.
+
+## Results
+
+The 35 recipes ran in six scenarios, which takes about 35 core-minutes (measured on one machine, one run each). benchmarks/tests/test_recipes.py runs eight cases.
+
+| Difference | State |
+|---|---|
+| A change in one epoch was absent after a kill, in a plain loop and under Lightning. | [Fixed on the same host](bugs/wrong-1057-omitted-epochs.md), and open on a new one. Audits refuse it before round 1. |
+| A new host's first step had a weight outside the loop's clamp. | [Fixed](bugs/wrong-1104-clamped-parameter.md). |
+| A sampler's curriculum gets the pass number. | [Open](bugs/wrong-1054-stale-loader.md). |
+| An audited Lightning script reloads its loader. | It is refused before round 1. |
+
+The recipes found little that was new. In the same hours, testers who wrote their own scripts found seven bugs, and then seven regressions of a fix that all recipes had passed. So the table guards the common paths, and does not replace such a test.

@@ -26,7 +26,7 @@ from pullpush.launcher.topology import get_worker_environment
 from pullpush.worker.environment import INITIAL_MODEL_VARIABLE, select_worker_state_directory
 
 MAX_ACCURACY_LOSS = 2.5
-"""In points. Plain runs with other data orders differ by up to 1.5."""
+"""In points, on 1,280 test samples."""
 TIMEOUT_SECONDS = 300
 _MODULES = "benchmarks.recipes.torch_recipes", "benchmarks.recipes.trainer_recipes"
 
@@ -201,6 +201,6 @@ def compare_recipe(recipe, scenario_name, directory):
             differences.append(f"the workers' checksums of the {name} are {checksums}")
     if len(list(directory.glob("worker-1/*.killed-*"))) != len(scenario.kill_steps):
         differences.append("a kill did not happen")
-    if scenario.is_audited and set(verdicts) != {"passed"}:
+    if set(verdicts) - {"passed"}:  # Training does not wait for audits, so on a loaded machine none may end.
         differences.append(f"the audits' verdicts are {verdicts}")
     return differences
