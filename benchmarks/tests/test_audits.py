@@ -150,3 +150,9 @@ def test_warm_start_learns_a_class_of_few_workers_within_five_points_of_the_mean
     options["seed"] = 2  # Of the seeds 0 to 2, this one had the largest gap, which was 10 points.
     expected = measure_score("last_class_accuracy", rule="mean", **options)
     assert measure_score("last_class_accuracy", **options) > expected - 5
+
+
+@mark_known_issue("ACCURACY-1320: no spare replaces a worker for few steps, since an honest slow one looks the same")
+def test_largest_shards_that_take_the_minimum_of_steps_cost_at_most_two_points():
+    options = {"task": "long-tail", "worker_count": 40, "local_steps": 40}
+    assert measure_score(attack="minimum-steps", has_largest_shards=True, **options) > measure_score(**options) - 2
