@@ -116,7 +116,7 @@ RESTORED_FLAGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="W
         ("epoch", True),
         ("assignment", True),
         pytest.param("batch", True, marks=RESTORED_FLAGS),
-        pytest.param("epoch", False, marks=RESTORED_FLAGS),
+        *(pytest.param(guard, False, marks=RESTORED_FLAGS) for guard in ("epoch", "batch", "assignment")),
     ],
 )
 def test_restart_runs_the_code_under_a_test_of_a_flag(cluster, guard, has_taken_batch):
