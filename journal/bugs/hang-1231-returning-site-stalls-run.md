@@ -36,3 +36,22 @@ After 5 s an aggregator answers `pending`, and the worker asks it again; the rea
 **Cost.** One connection may not fill a long, fast link. A worker's request for the last round can wait for another worker's part of a snapshot.
 
 **Tests.** `test_blobs_are_downloaded_one_at_a_time`, `test_replica_fetches_large_files_one_at_a_time`, and the tests of a worker's choice of aggregator in `tests/server/test_worker_catch_up.py`.
+
+## The probes took much of the link
+
+The later fix of [HANG-1232](hang-1232-slow-replica-stays-first.md) compared the replicas after each 6 s of slow transfers, and a comparison of three takes 6 s. Where the site's own link is the slow one, it never ended, and added 68% to the bytes (simulated).
+A comparison without a faster replica now pauses for a minute, which leaves under 15%. The same case with an outage of 150 s, on one busy machine, once each:
+
+| Version | The site contributes after | Changes of replica | The other sites' longest round |
+|---|--:|--:|--:|
+| Before those probes | 207 s | None | 34 s |
+| Release 0.8.0 | Not within 370 s | 7 | 23 s; 34 s after an outage of 45 s |
+| With the pause, and interrupted transfers | About 350 s | 11 | 95 s |
+| Also comparing twice, with a new flow of the same replica | 203 s | 1 | 75 s; 22 s after an outage of 45 s |
+
+The third row was my mistake: one stalled flow on the congested link looked like a slow replica, and each interruption discarded a part of a file.
+
+**Still open.** The site needs about four times as long as its workers' bytes would, since its replica fetches the same files. `test_blob_that_the_own_replica_is_still_fetching_crosses_the_site_link_once` is the expected failure.
+
+The two longest rounds had one cause. An exchange between the two healthy sites timed out on their congested links, the leader closed the link to the aggregator that had reported it, and that site's workers uploaded again to the other site.
+The leader's own probes also cross those links, almost without a pause. In a run with their log, four repeated pairs ([OTHER-1361](other-1361-workers-disturb-probes.md)) were about a quarter of the comparisons' probes. These few runs do not show whether that makes such a round more likely than in release 0.8.0.

@@ -39,7 +39,8 @@ The slow replica is tried again after all others, without an interruption, so a 
 
 The last case of the table now takes **10 s instead of 101** (one run). `test_running_transfer_moves_to_a_faster_replica` was an expected failure.
 
-Continuing at the interrupted offset was not built: replicas serve no ranges, and the loss is at most two thirds of one file for each demotion. A stalled flow on a congested link was once taken for a slow replica, which costs the same.
+Continuing at the interrupted offset was not built: replicas serve no ranges, and the loss is at most two thirds of one file for each demotion.
+The first version often took a stalled flow on a congested link for a slow replica. The other replica must now also be three times as fast as a new flow of the suspect, twice in a row. That adds up to 4 s to the 10 s above (computed).
 
 Writing this showed that the probes never paused where no replica is faster; see [HANG-1231](hang-1231-returning-site-stalls-run.md#the-probes-took-much-of-the-link).
 

@@ -118,10 +118,11 @@ def test_status_names_the_second_host_and_resume_needs_its_removal(cluster):
         client.resume(1)
 
 
-def test_added_replica_is_removed_after_a_restart_of_the_first_host(cluster):
+@pytest.mark.parametrize("is_host_restarted", [False, True])
+def test_added_replica_is_removed_after_a_restart_of_the_other_replicas(cluster, is_host_restarted):
     """HANG-1251. The added replica may hold later rounds, so the operator must give them up."""
     add_absent_replica(cluster, "replica-9", SPARE_HOST)
-    others = [process for name, process in cluster.processes.items() if "replica" not in name]
+    others = [process for name, process in cluster.processes.items() if is_host_restarted and "replica" not in name]
     for process in others:
         process.kill()
     restart_replicas(cluster)

@@ -299,6 +299,12 @@ def test_copy_whose_source_another_process_has_deleted_is_repeated(storage):
     assert sources and read_json("verify", URL)["is_final"]
 
 
+def test_failed_upload_names_its_file_and_not_the_random_staged_one(storage):
+    storage.find_fault = lambda handler: 507 if handler.command == "PUT" else None
+    with pytest.raises(UnavailableError, match=f"{URL}/archive.json cannot be accessed"):
+        run_command("archive", STORED_RUN, URL)
+
+
 def test_bucket_that_denies_deletions_takes_an_archive(storage):
     storage.find_fault = lambda handler: 403 if handler.command == "DELETE" else None
     for _ in range(2):

@@ -96,6 +96,12 @@ def test_rounds_that_only_one_peer_holds_are_copied_first():
     assert copied_rounds == [5, 2, 1, 4, 3, 0]
 
 
+def test_diverged_replica_is_no_other_copy_of_a_round():
+    held = {"a": HeldRounds(9, set()), "b": HeldRounds(9, {8}), "c": HeldRounds(9, set())}
+    copies = RoundCopies(held, ReplicaSets.from_names(held), diverged_names=["c"])
+    assert (copies.find_exclusive_rounds({"a"}), copies.find_exclusive_rounds({"a", "b"})) == ({8}, set())
+
+
 def test_replica_on_another_history_skips_nothing(tmp_path, prefer_skip):
     store = copy_run(tmp_path)
     fork_history(tmp_path, RECORDS, 1)

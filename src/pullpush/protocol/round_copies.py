@@ -100,9 +100,8 @@ class RoundCopies:
 
     def find_exclusive_rounds(self, names: Set[str]) -> set[int]:
         """Returns the rounds that only the replicas `names` hold, if another one answers and can copy them."""
-        if not self.held.keys() - names - set(self._diverged_names):
-            return set()
-        return {number for number, holders in self._holders.items() if holders and holders <= names}
+        others = self.held.keys() - names - set(self._diverged_names)
+        return {number for number, held in self._holders.items() if others and held & names and not held & others}
 
     def find_lost_rounds(self) -> set[int]:
         """Returns the rounds that no replica holds, which is known only if all have answered."""

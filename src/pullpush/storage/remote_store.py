@@ -86,7 +86,10 @@ class RemoteStore(Store):
         is_fenced, self._is_fenced = self._is_fenced, False
         for _ in range(_MAX_STAGING_COUNT):
             staged_name = f"{_STAGING_DIRECTORY}/{secrets.token_hex(16)}"
-            self._remote.write_file(content, staged_name)
+            try:
+                self._remote.write_file(content, staged_name)
+            except UnavailableError as error:  # A follower logs each different message of an outage.
+                raise UnavailableError(str(error).replace(staged_name, name)) from None
             if not is_fenced:
                 names = filter(_STAGED_NAME_PATTERN.fullmatch, self._remote.list_sizes(_STAGING_DIRECTORY))
                 self._delete_staged_files({f"{_STAGING_DIRECTORY}/{other}" for other in names} - {staged_name})
