@@ -1,6 +1,6 @@
 # The open accuracy bugs
 
-`benchmarks/tests/test_accuracy_promises.py` has an expected failure for each, except that ACCURACY-15's is in tests/pytorch/test_second_moment.py. The worst losses are simulated, on f832a16 unless a row says otherwise.
+`benchmarks/tests/test_accuracy_promises.py` has an expected failure for each, except that ACCURACY-15's is in tests/pytorch/test_batch_norm_runs.py. The worst losses are simulated, on f832a16 unless a row says otherwise.
 
 | Id | Trigger | Worst measured loss, in points |
 |---|---|---|
@@ -12,7 +12,7 @@
 | ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm |
 | ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](bugs/accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`, and up to 4 with [clusters of mixed sizes](bugs/accuracy-51-mixed-clusters.md), or 17 if the shards are very unequal. |
 | ACCURACY-14 | A backdoor | 96% of triggered inputs |
-| ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](bugs/accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 |
+| ACCURACY-15 | [`batch_norm = "local"`](bugs/accuracy-15-adaptive-optimizers.md) under skew | 30 |
 | [ACCURACY-17](bugs/accuracy-17-late-restart.md) | Workers resume without their stored corrections | 16 in the next ten commits |
 | [ACCURACY-50](bugs/accuracy-50-changed-bias.md) | Sorted shards, and attackers that begin before round 60 or join late, or a shard above the cap | 10 more than their absence, and 28 with such a shard, with the current rule |
 
@@ -29,6 +29,22 @@ Each is a short search over settings and constants, in single simulations of tha
 | ACCURACY-14 | 96%, against 2% | The test of single rounds: 96%. No margins on the bias: 95%. The tightest tensor limits: 95%. A limit on each worker's sum of unit deviations: 96%. The rule `median`: 84%, at 19 points of accuracy. |
 
 The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 to 40 and 9101 to 9103 to report it.
+
+## Measured again for release 0.9.0
+
+These are simulated means of the unused seeds 73 to 75. `gated_nesterov` changes only frozen tensors, and none of these runs has one.
+
+| Id | Run | Plain averaging | The default | Attempt |
+|---|---|--:|--:|---|
+| ACCURACY-12 | The largest fall in the first 100 of 300 rounds of a warm start of `cnn`, 20 workers | 5.7 | 8.8 | An outer gain that rises from 1 by 0.1 a round: **5.1** |
+| ACCURACY-19 | A linear model on 20 IID workers at a constant rate: the 20 commits before the last; the last | 82.5; 82.4 | 80.5; 82.5 | None |
+| ACCURACY-61 | Commits 99 to 110 on sorted shards at a constant rate | 71.1 | 69.1 | [A damped momentum](correction-copies.md#damping-the-momentum-undone): 70.2 |
+| ACCURACY-11 | `resnet`, 4 workers, Dirichlet 0.5, 30 x 40, a rate of 0.05 | 86.1 | 86.5, and 86.2 with the loss and the preconditioner of 0.8.0 | An outer rate of 1.3 with a momentum of 0.5: 86.9 |
+
+**ACCURACY-12.** Two thirds of the fall are the learning rate's, and the rising gain removes the rest. It was not adopted: its effect on the final accuracy was not measured, and the servers know that a run is a warm start only if it has BatchNorm. It is the first thing to try next.
+
+**ACCURACY-11.** Synchronization reaches 88.3 at the best of five rates from 0.05 to 0.8, so 1.8 points remain. On seeds 0 and 1, shuffled shards gained only 0.3, half or twice the rate nothing, and plain BatchNorm lost 2.1.
+So the gap is that of averaging few steps, and not that of BatchNorm or of the skew. The momentum is no default, since [it harms a pretrained model](outer-gain.md).
 
 ## Three tests that passed on one lucky run
 

@@ -267,6 +267,7 @@ class Simulation:
         if is_valid.sum() <= len(payloads) / 2:
             raise FloatingPointError("most updates are not finite")
         workers = np.flatnonzero(uploads.is_sealed & is_valid)
+        layout = self.network.layout
         return RuleInputs(
             workers=workers,
             worker_count=len(payloads),
@@ -276,7 +277,7 @@ class Simulation:
             shard_weights=self.shard_weights[workers],
             step_fractions=uploads.step_fractions[workers],
             max_filtered_count=2 * self.settings.get_byzantine_count(len(payloads)),
-            model_norm=estimate_model_norm(self.model),
+            model_norm=estimate_model_norm(layout.get_view(spec, self.model) for spec in layout.get_specs("parameter")),
         )
 
     def _aggregate_updates(self, payloads: list[Bytes], uploads: Uploads, workers: Indices, weights: Floats) -> Floats:

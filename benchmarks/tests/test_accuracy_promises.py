@@ -202,12 +202,16 @@ def test_preconditioner_does_not_slow_a_short_run_on_identically_distributed_sha
 
 
 @pytest.mark.parametrize(
-    "worker_count",
-    [5, pytest.param(20, marks=mark_known_issue("ACCURACY-1332: stronger offsets slow a very short run"))],
+    ("task", "worker_count"),
+    [
+        ("mixture", 5),
+        pytest.param("mixture", 20, marks=mark_known_issue("ACCURACY-1332: stronger offsets slow a very short run")),
+        pytest.param("cnn", 5, marks=mark_known_issue("ACCURACY-1332: it ends 0.7 points behind a plain loss")),
+    ],
 )
-def test_adjusted_loss_is_no_worse_than_a_plain_loss(worker_count):
+def test_adjusted_loss_is_no_worse_than_a_plain_loss(task, worker_count):
     """ACCURACY-1332"""
-    options = {"worker_count": worker_count, "round_count": 20, "local_steps": 30}
+    options = {"task": task, "worker_count": worker_count, "round_count": 20, "local_steps": 30}
     runs = [options | {"seed": seed} for seed in range(3)]
     assert np.mean([measure_accuracy(**run) - measure_accuracy(adjustment_strength=0.0, **run) for run in runs]) > -0.5
 

@@ -21,6 +21,8 @@ Shorter steps lose at a low rate, and longer ones at a high rate. Only factors n
 
 **Fix.** Transformed gradients are multiplied by 1.3. The factor falls to 1 between outer gains of 2 and 4, since such runs are ahead of plain averaging anyway, and their tuned rates and published figures then stay valid.
 
+On the unused seeds 73 to 75, the first four columns have 67.2, 90.8, 78.4 and 39.2 without the preconditioner, 64.5, 90.5, 77.6 and 38.5 before, and 68.6, 91.3, 78.8 and 41.9 now.
+
 **Cost.** A small run whose rate was tuned with the preconditioner now has 1.3 times that rate in those layers, which cost up to 4.8 points at a rate near divergence. A contiguous gradient needs no further operation.
 With an outer gain of 8, a run at a hundredth of the usual rate is still 0.7 behind the same run without the preconditioner.
 

@@ -43,7 +43,10 @@ Simulated warm starts of an MLP, 20 x 50, as means of the unused seeds 73 to 75.
 
 On seeds 0 and 1, a bound of 0.3 gained at most 1.4 on the class, and cost 6.7 under the shift; a bound of 1 cost 12.6. So one holder of nine still misses the allowed 5 points in 20 rounds.
 
-**Cost.** With f = 0, a worker that is broken from its first rounds costs up to 1.4 points more. A worker reads about 100,000 values of the model in each round.
+**The whole norm was the wrong unit.** A retest added an `nn.Embedding(10000, 16)`, whose norm let one broken worker of five take a warm start from 93.8 to 51.7%. The bound is now 0.15 of the smallest matrix's norm, and that run ends at 94.0% (one machine).
+The table's last column then changes by under 0.2, except that one holder of nine has 90.4. A model with a matrix of zeros, as under LoRA, gets no relaxation until that has grown.
+
+**Cost.** With f = 0, a worker that is broken from its first rounds costs up to 1.4 points more. A worker reads about 1,000 values of each matrix in each round.
 
 **ACCURACY-13 stays open.** With the same allowance for f or fewer holders (one of 10, or two of 20), the class stayed at 0%. The group filter removes what the clip admits, and must, since f attackers can send the same updates.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The clip is no longer relaxed with f = 0, which reopens ACCURACY-27. The case now gives 81.7%.
 
-It is now relaxed again, within [a tenth of the model's norm](accuracy-27-new-class-of-one-worker.md#the-bound-by-the-models-norm).
+It is now relaxed again, within [a fraction of the smallest matrix's norm](accuracy-27-new-class-of-one-worker.md#the-bound-by-the-models-norm).
 
-**Test.** `test_workers_that_send_a_zero_model_shrink_the_model_by_a_tenth_each`.
+**Test.** `test_workers_that_send_a_zero_model_shrink_the_model_by_a_bounded_fraction`.

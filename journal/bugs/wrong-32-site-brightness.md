@@ -200,6 +200,8 @@ Without a bias in the linear layer, the sum of its errors follows from the gradi
 | 22 | One class | 54.7 (49.8) | 77.7 (48.2) | 56.1 (49.1) | 88.7 (49.1) |
 | 33 | One class | 33.5 (25.7) | 74.3 (26.2) | | |
 
+A script that clips each tensor by itself shrinks the weight's gradient more than the bias's, so the subtraction could reverse it. Each row now loses at most its own part along the mean. With that limit, the five seeds end at 79.3, 83.0, 74.6, 91.1 and 76.0.
+
 **Cost.** Only under an adaptive optimizer on uncentered inputs: up to 16 KB in each record, and an outer product of the first layer's size in each step.
 
 **Not covered:** a compiled or scripted model, a first layer with over 4,096 features or inputs of three dimensions, and a run that an earlier release began. They train as before.

@@ -25,8 +25,13 @@ def test_margin_rises_with_a_large_fleet():
 @pytest.mark.parametrize("worker_count", [1, 5, 16])
 def test_margin_of_a_small_fleet_cancels_the_advantage_of_the_shards_own_classes(worker_count):
     """ACCURACY-1332"""
-    offsets, margin = compute_adjustment([5, 5, 0, 0, 0], worker_count=worker_count)
+    offsets, margin = compute_adjustment([5, 5, 0, 0, 0], [1] * 5, worker_count=worker_count)
     assert offsets[0] > offsets[2] and offsets[0] - margin == pytest.approx(offsets.mean())
+
+
+def test_small_fleet_without_a_reference_balances_the_classes_as_a_large_one_does():
+    small, large = (compute_adjustment([50, 1], worker_count=count) for count in (4, 64))
+    assert np.array_equal(small.offsets, large.offsets) and small.margin == 0
 
 
 def test_reference_may_lack_a_class_that_the_shard_lacks():

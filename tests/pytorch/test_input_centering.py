@@ -30,18 +30,29 @@ def create_centering(model, committed_mean=b""):
 
 
 @pytest.mark.parametrize("has_bias", [True, False])
-def test_gradient_is_that_of_centered_inputs_and_keeps_its_zeros(has_bias):
+def test_gradient_is_that_of_centered_inputs(has_bias):
     model, (inputs, labels) = create_model(has_bias=has_bias), create_batches(0)[0]
     layers, centering = create_centering(model, np.full(8, 10, "<f4").tobytes())
     outputs = model[0](inputs)
     outputs.retain_grad()
     nn.functional.cross_entropy(model[1:](outputs), labels).backward()
-    model[0].weight.grad[0, 0] = 0
+    original = model[0].weight.grad.clone()
     centering.center_gradient(torch.optim.Adam(model.parameters()))
     layers.close()
     expected = outputs.grad.T @ (inputs - 10)
-    expected[0, 0] = 0
-    torch.testing.assert_close(model[0].weight.grad, expected, rtol=0, atol=1e-4)
+    is_shrunk = (expected.sum(1) / original.sum(1) - 0.5).abs() < 0.5
+    assert is_shrunk.any()
+    torch.testing.assert_close(model[0].weight.grad[is_shrunk], expected[is_shrunk], rtol=0, atol=1e-4)
+
+
+def test_gradient_that_the_script_has_clipped_or_masked_is_not_reversed():
+    model = create_model()
+    layers, centering = create_centering(model, np.full(8, 10, "<f4").tobytes())
+    model[0].weight.grad, model[0].bias.grad = torch.full((6, 8), 0.01), torch.ones(6)
+    model[0].weight.grad[0, 0] = 0
+    centering.center_gradient(torch.optim.Adam(model.parameters()))
+    layers.close()
+    assert model[0].weight.grad[0, 0] == 0 and model[0].weight.grad.min() > -1e-6 > model[0].weight.grad.max() - 0.002
 
 
 @pytest.mark.parametrize("variant", ["plain", "no bias", "autocast", "checkpoint", "activation", "second layer"])
@@ -55,6 +66,17 @@ def test_mean_is_measured_only_if_batch_norm_reads_the_first_linear_layer(varian
     layers.close()
     expected = [] if middle_layers else inputs.mean(0).tolist()
     assert np.frombuffer(centering.own_mean, "<f4").tolist() == pytest.approx(expected, rel=0.01)
+
+
+def test_measurement_does_not_advance_a_spectral_norm():
+    model, inputs = create_model(), create_batches(0)[0][0]
+    nn.utils.parametrizations.spectral_norm(model[0])
+    expected = copy.deepcopy(model)
+    expected(inputs)
+    layers, _ = create_centering(model)
+    model(inputs)
+    layers.close()
+    torch.testing.assert_close(model[0].state_dict(), expected[0].state_dict(), rtol=0, atol=0)
 
 
 @pytest.mark.parametrize(

@@ -112,6 +112,18 @@ def test_outputs_keep_their_step_beside_an_unnormalized_regression_output(scales
     assert (previous - layer.weight.detach())[0, 0] > 0.3
 
 
+@pytest.mark.xfail(strict=True, reason="WRONG-1106: without a bias, nothing bounds a logit's gradient")
+def test_logits_keep_their_step_beside_an_unnormalized_regression_output_without_a_bias():
+    weight = nn.Parameter(torch.zeros(9, 4))
+    optimizer = torch.optim.Adam([weight], lr=1)
+    for step_index in range(40):
+        previous = weight.detach().clone()
+        weight.grad = torch.tensor([1.0] * 8 + [1000]).outer(torch.ones(4))
+        optimizer.step()
+        average_second_moments(optimizer, {weight}, step_index, logit_rows=LogitRows([weight]))
+    assert (previous - weight.detach())[0, 0] > 0.3
+
+
 def test_unnormalized_regression_output_keeps_the_step_of_a_rare_feature():
     layer = nn.Linear(2, 1)
     optimizer, logit_rows = torch.optim.Adam(layer.parameters()), LogitRows(list(layer.parameters()))

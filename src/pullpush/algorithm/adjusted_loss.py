@@ -40,7 +40,7 @@ def compute_adjustment(
     `class_counts[k]` is the number of samples of class k in this worker's shard. `reference_counts` are the counts or
     frequencies that the model should expect; without them, classes are equally frequent. The offsets favor a sample's
     own class on average, which lowers the loss; the margin cancels a part of that advantage, and all of it in a small
-    fleet.
+    fleet that states `reference_counts`.
     """
     counts = np.asarray(class_counts, np.float64)
     reference = np.ones_like(counts) if reference_counts is None else np.asarray(reference_counts, np.float64)
@@ -54,10 +54,9 @@ def compute_adjustment(
         raise ValueError(f"class_counts has samples of class {missing[0]}, so its reference count must be positive")
     prior = counts / counts.sum()
     reference_prior = reference / reference.sum()
-    strength *= float(np.interp(worker_count, _SMALL_FLEET_WORKER_COUNTS, (_SMALL_FLEET_STRENGTH_FRACTION, 1)))
+    # Without `reference_counts`, the offsets also balance the classes that are rare everywhere, at their full strength.
+    smallness = 0.0 if reference_counts is None else float(np.interp(worker_count, _SMALL_FLEET_WORKER_COUNTS, (1, 0)))
+    strength *= 1 - smallness * (1 - _SMALL_FLEET_STRENGTH_FRACTION)
     offsets = strength * np.log(prior / np.where(counts > 0, reference_prior, 1) + _RATIO_FLOOR)
-    margin_fraction = max(
-        np.interp(worker_count, _SMALL_FLEET_WORKER_COUNTS, (1, 0)),
-        np.interp(worker_count, _MARGIN_WORKER_COUNTS, _MARGIN_FRACTIONS),
-    )
+    margin_fraction = max(smallness, float(np.interp(worker_count, _MARGIN_WORKER_COUNTS, _MARGIN_FRACTIONS)))
     return Adjustment(offsets.astype(np.float32), float(margin_fraction * ((prior - reference_prior) @ offsets)))

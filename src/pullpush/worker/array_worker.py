@@ -445,6 +445,7 @@ class ArrayWorker:
     ) -> ContributionHeader:
         compute_seconds = train_seconds * current.local_steps / max(step_count, 1)
         compute_seconds += self._pauses.predict_paused_seconds(current.local_steps)
+        layout, parameters = self.arrays.layout, self.arrays.committed.parameters
         return ContributionHeader(
             run_id=self._slicing.manifest.run_id,
             round=current.number,
@@ -454,7 +455,7 @@ class ArrayWorker:
             train_seconds=train_seconds,
             projected_seconds=self._timer.project_round_seconds(compute_seconds + extra_seconds),
             paused_seconds=self._pauses.paused_seconds,
-            model_norm=estimate_model_norm(self.arrays.committed.parameters),
+            model_norm=estimate_model_norm(layout.get_view(spec, parameters) for spec in layout.get_specs("parameter")),
             schedule_digest=schedule_digest,
         )
 

@@ -5,6 +5,8 @@ unrelated to theirs. Its later ones repeat their direction, and become shorter a
 workers oppose wrong labels once the model follows those, and a corrupt update does not become shorter.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
@@ -20,11 +22,12 @@ CLIP_FACTOR_RANGE = (0.005, 0.6)
 """The range of the clip factor of such a long first update. An update with a smaller factor can be as long as the
 model, so MAX_MODEL_FRACTION applies to it.
 """
-MAX_MODEL_FRACTION = 0.1
-"""The length by which a worker's gained weight may move the model in all rounds together, relative to the model's norm.
-It applies where the other workers' norms limit nothing. At 0.3, one broken worker of five has cost 7 points.
+MAX_MODEL_FRACTION = 0.15
+"""The length by which a worker's gained weight may move the model in all rounds together, relative to the result of
+`estimate_model_norm`. It applies where the other workers' norms limit nothing. At about three times this value, one
+broken worker of five has cost 7 points.
 """
-_MAX_SAMPLED_VALUE_COUNT = 2**16
+_MAX_SAMPLED_VALUE_COUNT = 2**10
 MAX_UNRELATED_COSINE = 0.3
 """Maximum cosine of an unrelated update with the sum of the unclipped updates. Below the negated value, the unclipped
 updates oppose the update.
@@ -39,11 +42,18 @@ BUDGET_PER_DECREASE = 2.0
 decrease of its norm from its peak."""
 
 
-def estimate_model_norm(parameters: Floats) -> float:
-    """Returns the Euclidean norm, from evenly spaced values. The result has the same bits on every CPU."""
-    stride = len(parameters) // _MAX_SAMPLED_VALUE_COUNT | 1
-    norm = float(np.sqrt(stride * np.square(parameters[::stride], dtype=np.float64).sum()))
-    return norm if np.isfinite(norm) else 0.0
+def estimate_model_norm(tensors: Iterable[Floats]) -> float:
+    """Returns the smallest Euclidean norm of the parameters with two or more dimensions, or 0 without any.
+
+    A large embedding would otherwise let a worker replace the other layers. The result is estimated from evenly spaced
+    values, and has the same bits on every CPU.
+    """
+    norms = []
+    for tensor in tensors:
+        if tensor.ndim > 1 and tensor.size:
+            stride = tensor.size // _MAX_SAMPLED_VALUE_COUNT | 1
+            norms.append(float(np.sqrt(stride * np.square(tensor.reshape(-1)[::stride], dtype=np.float64).sum())))
+    return min(norms) if norms and np.isfinite(norms).all() else 0.0
 
 
 def relax_clip_factors(

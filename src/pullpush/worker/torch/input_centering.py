@@ -40,7 +40,8 @@ class InputCentering:
         source = node.next_functions[-1][0]
         while source is not None and source.next_functions:  # The weight is transposed, and autocast casts it.
             source = source.next_functions[0][0]
-        is_weight = getattr(source, "variable", None) is self._linear.weight
+        # Reading a parametrized `weight` would compute it again, and advance a spectral norm's iteration.
+        is_weight = getattr(source, "variable", None) is self._linear._parameters.get("weight", False)
         if is_weight and self._linear.in_features <= MAX_INPUT_FEATURE_COUNT:
             inputs = getattr(node, _SAVED_OPERANDS[node.name()]).detach()
             if inputs.layout == torch.strided:
@@ -62,4 +63,8 @@ class InputCentering:
             errors = gain * self._normalizer.coefficients[1] * bias.grad  # The batch's statistics pass no sum.
         else:
             return
-        weight.grad -= errors.to(self.fleet_mean).outer(self.fleet_mean).masked_fill_(weight.grad == 0, 0)
+        # The script may have clipped the weight's gradient more than the bias's. No row loses more than it has.
+        mean = self.fleet_mean
+        parts = (weight.grad * mean).sum(1) / mean.square().sum().clamp(min=1e-30)
+        errors = errors.to(mean).clamp(parts.clamp(max=0), parts.clamp(min=0))
+        weight.grad -= errors.outer(mean).masked_fill_(weight.grad == 0, 0)
