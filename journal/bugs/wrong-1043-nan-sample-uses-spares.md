@@ -21,4 +21,4 @@ After two skips from one state, the worker resets as before, since the state can
 
 **Cost.** In each round, an attacker can choose among three positions in its shard. If a spare is Byzantine in the same way as its predecessor, its shard stays unused.
 
-**Tests.** `test_worker_skips_the_batches_of_a_diverged_round_and_does_not_reset` in `tests/auditor/test_audited_runs.py`, and `test_index_gets_no_second_spare_for_the_reason_of_the_first` in `tests/server/test_audit_decisions.py`.
+**Tests.** `test_worker_skips_the_batches_of_a_diverged_round_and_does_not_reset` and the test after it in `tests/auditor/test_audited_runs.py`, and `test_index_gets_no_second_spare_for_the_reason_of_the_first` in `tests/server/test_audit_decisions.py`.

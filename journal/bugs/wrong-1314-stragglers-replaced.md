@@ -6,6 +6,6 @@
 
 **Fix.** The reason is deleted. The operator already states how few steps are acceptable, in `run.min_local_steps`. A worker below that misses its rounds, and is replaced as absent.
 
-**Cost.** An attacker can keep its index with a tenth of the steps, where it needed a quarter. No measured attack used that, and the harm is at most that of the shard's absence.
+**Cost.** An attacker can keep its index with a tenth of the steps, where it needed a quarter. I expected little harm, which was wrong: attackers on the four largest of 40 shards cost 3.8 points, where the worst case was 2.6 ([ACCURACY-1320](accuracy-1320-attackers-with-few-steps.md), simulated). The fix stays, since the old rule did its harm in two real runs without any attacker, and missed P5 too.
 
 **Test.** `test_stragglers_drained_workers_and_random_absences_use_no_spare` in tests/algorithm/test_audit_verdicts.py.

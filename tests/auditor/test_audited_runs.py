@@ -86,13 +86,18 @@ def log_state(current, state):
     print(f"round {current.number} continues from {state.resets.first_round}", flush=True)
 
 
-def train_with_nan_batch(index):
+def train_with_nan_batch(index, must_miss=False):
     """Worker 0 has a NaN in one batch of 40, and so in one round of five."""
     model = audited_script.create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
     batches = list(torch.randn(40, 8, 3, 6, 6, generator=torch.Generator().manual_seed(index)))
     batches[20][: index == 0] = torch.nan
-    for images in Worker(model, optimizer, on_round_start=log_state).iterate(batches):
+    worker = Worker(model, optimizer, on_round_start=log_state)
+    for images in worker.iterate(batches):
+        if must_miss and images.isnan().any():
+            print(f"NaN in round {worker.round.number}", flush=True)
+            while worker.array_worker._connection.announcement.head.round < worker.round.number:
+                time.sleep(0.01)
         optimizer.zero_grad()
         model(images).square().mean().backward()
         optimizer.step()
@@ -109,6 +114,22 @@ def test_worker_skips_the_batches_of_a_diverged_round_and_does_not_reset(tmp_pat
         assert run.count_verdicts().keys() == {"passed"}, run.describe_state()
     assert all(run.read_log("worker-0").count(f"round {number} continues") == 2 for number in (3, 7, 11))
     assert set(re.findall(r"round (?:[2-9]|1\d) continues from (\d+)", run.read_log("worker-0"))) == {"1"}
+
+
+def test_audit_spans_the_skip_of_a_diverged_round_that_the_worker_has_missed(tmp_path):
+    """WRONG-1043. An audit spans a missed round only if no reset has followed it."""
+
+    def has_spanning_audit():
+        numbers = list(map(int, re.findall(r"NaN in round (\d+)\n", run.read_log("worker-0"))))
+        spans = (event.rounds for event in run.events if event.worker == 0)
+        return any(rounds[0] < number < rounds[-1] for rounds in spans for number in numbers)
+
+    with start_audited_run(tmp_path, "sgd", worker_count=2, quorum=1, min_local_steps=8, deadline_seconds=1) as run:
+        run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_with_nan_batch))
+        for index in range(2):
+            run.start_process(f"worker-{index}", partial(train_with_nan_batch, index, must_miss=True))
+        run.wait_until(has_spanning_audit, 200)
+        assert run.count_verdicts().keys() == {"passed"}, run.describe_state()
 
 
 def test_warm_start_passes_after_its_calibration_round(tmp_path):
