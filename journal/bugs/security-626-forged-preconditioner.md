@@ -24,8 +24,10 @@ Points lost, simulated on seeds 0 and 1 with 200 rounds. `long-tail` has 64 work
 | Bound the state by the replayed gradients | The bases are already bounded, and the attack uses a legal value. For an optimizer it needs a threshold, and the probe already measures the state's effect. Not built. |
 | **Compare the workers' bases** | |
 
-**Fix.** Honest workers have the same bases. Each claim has the digest of the bases that its round used, and a replay checks it. If a worker changes to a digest that at most f contributions have, the leader pins that round and the previous one, and no bias displaces that pin.
+**Fix.** Honest workers have the same bases. Each claim has the digest of the bases that its round used, and a replay checks it. If a worker changes to a digest that at most f contributions have, the leader pins that round and the previous one.
 One of the two produced the bases, so the usual replays convict. An odd digest alone costs an honest worker nothing but an audit.
+
+**My first version shared the worker's one pin.** A review on real processes showed that a reset, which gives a rare digest, then displaced the pin of a false round: three of four strikes escaped. The two kinds of pin are now apart, and a secret draw decides between two of this kind.
 
 **Cost.** One hash of the bases in each audited round, and one audit after an honest reset.
 

@@ -307,7 +307,25 @@ def test_round_that_produced_a_preconditioner_of_at_most_f_workers_stays_pinned(
     digests = np.where(np.arange(40) < holder_count, 3, 2)
     fleet.run_rounds(3, basis_digests=digests)
     fleet.run_rounds(12, basis_digests=digests, shifts={0: 30})
-    assert [pin.rounds for pin in fleet.state.pins.values() if pin.rounds[-1] < 10] == expected
+    assert [pin.rounds for pin in fleet.state.basis_pins.values()] == expected
+
+
+@pytest.mark.parametrize("is_reset_first", [True, False])
+def test_rare_preconditioner_of_a_reset_displaces_no_pin_of_a_false_round(is_reset_first):
+    fleet = AuditFleet(suspect_share=1.0)
+    common, rare = np.ones(40, np.int64), np.where(np.arange(40) == 0, 3, 1)
+    fleet.run_rounds(10, basis_digests=common)
+    for is_reset in (is_reset_first, not is_reset_first):
+        options = {"resets": [0]} if is_reset else {"shifts": {0: 5}}
+        fleet.run_rounds(basis_digests=rare if is_reset or is_reset_first else common, **options)
+    fleet.run_rounds(6, basis_digests=rare)
+    assert fleet.audit_worker(0, Outcome.LOST) == Verdict.NONE
+    audited_rounds = set()
+    for _ in range(2):
+        audit_id = fleet.assign_audit(0)
+        audited_rounds.add(fleet.state.running_audits[audit_id].rounds[-1])
+        fleet.finish_audit(audit_id)
+    assert audited_rounds == {11, 12}
 
 
 @pytest.mark.parametrize(("warmup_round_count", "expected"), [(30, 2.5), (0, 1.25)])

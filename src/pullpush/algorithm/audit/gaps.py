@@ -26,6 +26,12 @@ def open_gap(state: AuditState, head_round: int) -> AuditState:
     standings = copy_table(state.standings)
     standings.statuses[standings.statuses == Status.MISMATCHED] = Status.SUSPENDED
     state = replace(
-        state, standings=standings, newest_evidence=None, revealable_evidence=None, pins={}, running_audits={}
+        state,
+        standings=standings,
+        newest_evidence=None,
+        revealable_evidence=None,
+        pins={},
+        basis_pins={},
+        running_audits={},
     )
     return replace(state, round_number=min(state.round_number, head_round - 1))

@@ -1,5 +1,7 @@
 """Chooses the rounds to replay. A round is pinned or picked only once the next round has committed."""
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -59,22 +61,37 @@ def update_pins(state: AuditState, policy: AuditPolicy) -> AuditState:
         for worker, pin in state.pins.items()
         if PRIORITY_DECAY * pin.priority > MIN_PRIORITY / len(evidence.workers) or not is_active[worker]
     }
-    # Only this round or the previous one can have forged a new preconditioner, so no bias may displace its pin.
-    has_rare_basis = state.histories.rare_basis_rounds[evidence.workers] >= evidence.round_number
-    evidence = replace(evidence, priorities=np.where(has_rare_basis, np.inf, evidence.priorities))
     is_suspect = (evidence.priorities > 0) | ~is_active[evidence.workers]
     for index in np.flatnonzero(is_suspect & _find_auditable(state, evidence)).tolist():
         worker = int(evidence.workers[index])
-        if worker not in pins or has_rare_basis[index] or evidence.priorities[index] > pins[worker].priority:
+        if worker not in pins or evidence.priorities[index] > pins[worker].priority:
             pins[worker] = _create_audit(evidence, index, policy, is_suspect=True)
     return replace(state, pins=pins)
+
+
+def update_basis_pins(state: AuditState, policy: AuditPolicy, secret: bytes) -> AuditState:
+    """Pins the revealable round of each worker that adopted a rare preconditioner in it, with its previous round.
+
+    Only those two can have forged it. A reset gives an honest pin at will, so a secret draw decides between two pins.
+    """
+    if (evidence := state.revealable_evidence) is None:
+        return state
+    has_rare_basis = state.histories.rare_basis_rounds[evidence.workers] == evidence.round_number
+    pins = dict(state.basis_pins)
+    for index in np.flatnonzero(has_rare_basis & _find_auditable(state, evidence)).tolist():
+        worker = int(evidence.workers[index])
+        if worker not in pins or draw_uniform(secret, f"basis {state.round_number} {worker}", 1)[0] < 0.5:
+            pins[worker] = replace(_create_audit(evidence, index, policy, is_suspect=True), priority=math.inf)
+    return replace(state, basis_pins=pins)
 
 
 def _select_audit(state: AuditState, is_readable: Mask, policy: AuditPolicy, secret: bytes) -> Audit | None:
     running_audits = state.running_audits.values()
     busy_workers = {audit.worker for audit in running_audits if audit.is_suspect}
-    pins = [pin for worker, pin in state.pins.items() if is_readable[worker] and worker not in busy_workers]
     statuses = state.standings.statuses
+    basis_pins = (pin for worker, pin in state.basis_pins.items() if statuses[worker] == Status.ACTIVE)
+    pins = [pin for pin in (*state.pins.values(), *basis_pins) if is_readable[pin.worker]]
+    pins = [pin for pin in pins if pin.worker not in busy_workers]
     # A worker that is not active has no weight until its verdict, so its pin has priority.
     top_pin = max(pins, key=lambda pin: (statuses[pin.worker], pin.priority, -pin.worker), default=None)
     if (evidence := state.revealable_evidence) is None or (top_pin and statuses[top_pin.worker] != Status.ACTIVE):
@@ -110,6 +127,7 @@ def assign_audit(
     if (audit := _select_audit(state, is_readable, policy, secret)) is None:
         return state, None
     pins = {worker: pin for worker, pin in state.pins.items() if pin is not audit}
+    basis_pins = {worker: pin for worker, pin in state.basis_pins.items() if pin is not audit}
     audit = replace(
         audit, correction=add_aggregate_error(audit.correction, audit.aggregate_error), aggregate_error=None
     )
@@ -118,13 +136,13 @@ def assign_audit(
     if evidence := state.revealable_evidence:
         standings.skipped_pick_counts[evidence.workers] += is_readable[evidence.workers]
     standings.skipped_pick_counts[audit.worker] = 0
-    next_state = replace(state, standings=standings, pins=pins, running_audits=running_audits)
+    next_state = replace(state, standings=standings, pins=pins, basis_pins=basis_pins, running_audits=running_audits)
     return replace(next_state, audit_count=state.audit_count + 1), state.audit_count
 
 
 def list_retained_rounds(state: AuditState) -> dict[int, set[int]]:
     """Returns by worker the rounds whose starting states it must keep, beyond its last RETAINED_STATE_COUNT."""
     rounds: dict[int, set[int]] = {}
-    for audit in (*state.pins.values(), *state.running_audits.values()):
+    for audit in (*state.pins.values(), *state.basis_pins.values(), *state.running_audits.values()):
         rounds.setdefault(audit.worker, set()).update(audit.rounds)
     return rounds

@@ -208,6 +208,10 @@ class AuditState(Struct, frozen=True, kw_only=True):
     """The evidence of the round before `round_number`."""
     pins: dict[int, Audit] = {}
     """By worker: its most suspicious round that awaits an auditor, or its round that awaits a second replay."""
+    basis_pins: dict[int, Audit] = {}
+    """By worker: the rounds that produced its rare preconditioner, with an infinite priority. They are apart from
+    `pins`, so that neither kind can displace the other.
+    """
     running_audits: dict[int, Audit] = {}
     """By audit id."""
     audit_count: int = 0
@@ -301,7 +305,8 @@ def void_audits(state: AuditState, *workers: int) -> AuditState:
     standings.voided_rounds[list(workers)] = state.round_number
     pins = {index: audit for index, audit in state.pins.items() if index not in voided}
     running_audits = {key: audit for key, audit in state.running_audits.items() if audit.worker not in voided}
-    return replace(state, standings=standings, pins=pins, running_audits=running_audits)
+    basis_pins = {index: audit for index, audit in state.basis_pins.items() if index not in voided}
+    return replace(state, standings=standings, pins=pins, basis_pins=basis_pins, running_audits=running_audits)
 
 
 def _decode_array(_: type, fields: Any) -> Any:

@@ -1,5 +1,6 @@
 """Turns the result of a replay into a verdict. Only a mismatch that two replays have found convicts."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum
@@ -227,7 +228,9 @@ def apply_result(
         return apply_finding(state, audit.worker, finding, result.mismatched_round or audit.rounds[-1])
     if result.outcome == Outcome.LOST:
         pin = state.pins.get(audit.worker)
-        if audit.has_mismatched or (audit.is_suspect and (pin is None or pin.priority < audit.priority)):
+        if math.isinf(audit.priority):
+            state = replace(state, basis_pins=state.basis_pins | {audit.worker: audit})
+        elif audit.has_mismatched or (audit.is_suspect and (pin is None or pin.priority < audit.priority)):
             state = replace(state, pins=state.pins | {audit.worker: audit})
         return state, Verdict.NONE
     if _is_void(state, audit):

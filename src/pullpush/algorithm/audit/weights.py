@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.audit.corrections import ExpectedCorrections, update_corrections
 from pullpush.algorithm.audit.inputs import AuditInputs, Mask
 from pullpush.algorithm.audit.outer_step import compute_alert_strength, compute_final_factor, measure_rate
-from pullpush.algorithm.audit.picks import update_pins
+from pullpush.algorithm.audit.picks import update_basis_pins, update_pins
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.probes import create_probes
 from pullpush.algorithm.audit.scores import Scores, update_scores
@@ -96,7 +96,7 @@ def _begin_round(state: AuditState, inputs: AuditInputs) -> AuditState:
         histories.last_rounds[:] = 0
         standings.has_valid_state[:] = True
         # No worker was told to keep the states of the rounds that this state would pick.
-        state = replace(state, newest_evidence=None, pins={}, running_audits={})
+        state = replace(state, newest_evidence=None, pins={}, basis_pins={}, running_audits={})
         standings.statuses[standings.statuses == Status.MISMATCHED] = Status.SUSPENDED
     workers = inputs.sealed.workers
     standings.has_valid_state[workers[inputs.is_reset]] = True
@@ -317,4 +317,5 @@ def weigh_round(
     state.standings.weighted_rounds[sealed.workers[result.weight_fractions > 0]] = inputs.round_number
     state = replace(state, aggregate_count=state.aggregate_count + 1, damping=result.state)
     state = replace(state, newest_evidence=evidence, revealable_evidence=state.newest_evidence)
-    return AuditedRound(result, update_pins(state, policy), scores.values, correction_factor)
+    state = update_basis_pins(update_pins(state, policy), policy, secret)
+    return AuditedRound(result, state, scores.values, correction_factor)

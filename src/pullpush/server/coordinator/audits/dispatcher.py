@@ -115,7 +115,8 @@ class AuditDispatcher:
         pool, state = self.pool, self.history.state
         standings = copy_table(state.standings, len(is_admitted))
         needs_witness = self._exclude_accused(name, is_readable, is_paused=is_paused)
-        pool.mark_informed(state.pins)  # A worker can predict a pin, which would expire in its absence.
+        # A worker can predict a pin, which would expire in its absence.
+        pool.mark_informed([*state.pins, *state.basis_pins])
         accused = self.list_accused()
         if retry := pool.pop_retry(name, is_readable, accused, now):
             return pool.add_audit(name, retry.rule_id, retry.task, now, is_retry=True)
@@ -163,12 +164,19 @@ class AuditDispatcher:
         """Like `assign_audit`, for the rounds in one environment. A worker can change it, as in an upgrade."""
         state, evidence = self.history.state, self.history.state.revealable_evidence
         moved = [worker for worker in self.pool.moved_workers if is_readable[worker]]
-        other_pins = {
-            worker: pin
-            for worker in moved
-            if (pin := state.pins.get(worker)) and self._get_environment_hash(worker, pin.rounds[-1]) != own_hash
-        }
-        state = replace(state, pins={worker: pin for worker, pin in state.pins.items() if worker not in other_pins})
+        other_pins, other_basis_pins = (
+            {
+                worker: pin
+                for worker in moved
+                if (pin := pins.get(worker)) and self._get_environment_hash(worker, pin.rounds[-1]) != own_hash
+            }
+            for pins in (state.pins, state.basis_pins)
+        )
+        state = replace(
+            state,
+            pins={worker: pin for worker, pin in state.pins.items() if worker not in other_pins},
+            basis_pins={worker: pin for worker, pin in state.basis_pins.items() if worker not in other_basis_pins},
+        )
         has_other_round, rule_id = np.zeros_like(is_readable), None
         for worker in moved:
             if evidence and worker in evidence.workers:
@@ -187,7 +195,7 @@ class AuditDispatcher:
             if self._get_environment_hash(audit.worker, audit.rounds[0]) != own_hash:  # One round clears no suspect.
                 audit = replace(audit, rounds=audit.rounds[-1:], is_suspect=False, probe=None)
                 state = replace(state, running_audits=state.running_audits | {rule_id: audit})
-        return replace(state, pins=state.pins | other_pins), rule_id
+        return replace(state, pins=state.pins | other_pins, basis_pins=state.basis_pins | other_basis_pins), rule_id
 
     def _drop_obsolete_audits(self, roster: Roster, now: float) -> None:
         """Drops the audits of rounds in an environment that no listed auditor has, as after an upgrade.
@@ -207,9 +215,13 @@ class AuditDispatcher:
             key: audit for key, audit in state.running_audits.items() if key not in waiting or not is_obsolete(audit)
         }
         pins = {worker: pin for worker, pin in state.pins.items() if not is_obsolete(pin)}
-        if (len(pins), len(audits)) == (len(state.pins), len(state.running_audits)):
+        basis_pins = {worker: pin for worker, pin in state.basis_pins.items() if not is_obsolete(pin)}
+        if sum(map(len, (pins, basis_pins, audits))) == sum(
+            map(len, (state.pins, state.basis_pins, state.running_audits))
+        ):
             return
-        self.history = AuditHistory(replace(state, pins=pins, running_audits=audits), self.history.ledger)
+        next_state = replace(state, pins=pins, basis_pins=basis_pins, running_audits=audits)
+        self.history = AuditHistory(next_state, self.history.ledger)
         self.pool.remove_void_audits(audits)
         for worker in set(accused) - pins.keys() - {audit.worker for audit in audits.values()}:
             accusation = self.history.ledger.accusations.get(worker)
