@@ -83,10 +83,12 @@ One file per design decision, with the options that were tried and those that fa
 | Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [forged-state](forged-state.md) | The rule for replay audits; simulated attacks; a state that was forged before the replayed rounds |
 | | [audit-leader](audit-leader.md), [auditor](auditor.md), [real-audits](real-audits.md) | Convictions, missing states and failovers; the worker's side, the self-test, and what convicted honest workers; runs with real attackers |
 | | [taking-back](taking-back.md) | Undoing the recent attack after a failed audit, and the quarantine |
+| | [trusted-workers](trusted-workers.md) | Why no rule keeps P5 without auditors, and what `init` requires |
 | | [standing](standing.md) | One owner for each decision about a worker |
 | | [worker-choices](worker-choices.md) | What a worker can still choose |
 | | [faulty-auditors](faulty-auditors.md) | Faulty auditors, and scripts that stop replaying |
 | Checks | [fault-checker](fault-checker.md), [fault-runs](fault-runs.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
+| | [recipes](recipes.md) | Common training recipes against plain PyTorch |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [outside-check](outside-check.md), [outside-check-installation](outside-check-installation.md) | A verdict on each promise, and on installation and earlier releases, by readers who did not write the code |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |

@@ -265,6 +265,28 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [WRONG-1265: a `LambdaLR` with a bound method is refused](wrong-1265-scheduler-copy-includes-the-trainer.md)
 - [WRONG-1266: a stream is reopened although nothing has changed](wrong-1266-stream-reopened-without-a-change.md)
 - [WRONG-1267: restoring the flags after the top of the epoch left layers frozen](wrong-1267-late-restoration-freezes-layers.md)
+- [WRONG-621: a worker that stops for over a minute just after a pick is suspended](wrong-621-stop-after-a-pick.md)
+- [WRONG-625: a wrong copy of a shard on its only auditor convicts an honest worker](wrong-625-wrong-copy-on-only-auditor.md)
+- [WRONG-1300: no warning for a worker that lost most of its rounds](wrong-1300-lost-rounds-not-reported.md)
+- [WRONG-1301: `index` gave samples to a drained host](wrong-1301-samples-of-drained-host.md)
+- [WRONG-1302: the next run kept a quorum that was lowered for a drained fleet](wrong-1302-inherited-low-quorum.md)
+- [WRONG-1303: draining a lost site hid its absence](wrong-1303-drained-site-not-degraded.md)
+- [WRONG-1304: an archive's damaged evaluation passed `verify` and the gate](wrong-1304-damaged-evaluations.md)
+- [WRONG-1305: an archive of one replica's directory dropped the gate's floor](wrong-1305-archive-of-one-replica.md)
+- [WRONG-1310: an edit of `shard_sizes` suspended honest workers for a wrong correction](wrong-1310-edited-shard-sizes-reset-workers.md)
+- [WRONG-1311: full disks retired honest workers, and the run stayed paused](wrong-1311-full-worker-disk.md)
+- [WRONG-1312: a power loss suspended honest workers](wrong-1312-power-loss-loses-states.md)
+- [WRONG-1313: a slow uplink cost an honest worker its index](wrong-1313-slow-uplink.md)
+- [WRONG-1314: spares replaced honest stragglers](wrong-1314-stragglers-replaced.md)
+- [WRONG-1315: a slow aggregator used up every spare](wrong-1315-slow-aggregator-uses-up-spares.md)
+- [WRONG-1330: `input_shape` trained weights whose gradients the script masks](wrong-1330-gradient-mask.md)
+- [WRONG-1350: the Trainer's `state.epoch` is fractional at an epoch's start](wrong-1350-fractional-epoch.md)
+- [WRONG-1351: `unfreeze` trains parameters that the script freezes](wrong-1351-unfreeze-overrides-the-script.md)
+- [WRONG-1352: what `on_round_start` writes to the module reaches only rank 0](wrong-1352-start-hook-changes-one-rank.md)
+- [WRONG-1353: after a restart, a Trainer's later callback freezes a layer for good](wrong-1353-trainer-freezes-again.md)
+- [WRONG-1354: a script that opens its stream between epochs rewinds the worker's pass](wrong-1354-script-rewinds-a-stream.md)
+- [WRONG-1355: with a stream, Accelerate stops accumulating after a validation on one batch](wrong-1355-accumulation-stops-with-a-stream.md)
+- [WRONG-1356: restoring the settings of earlier epochs broke scripts that were right](wrong-1356-restored-settings.md)
 
 ## Accuracy
 
@@ -303,6 +325,12 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [ACCURACY-60: BatchNorm's buffers drift over many warm starts](accuracy-60-buffer-drift.md)
 - [ACCURACY-500: the first layer cannot show whether a warm start should keep its buffers](accuracy-500-small-input-shift.md)
 - [ACCURACY-622 to SECURITY-627: what audits leave open](accuracy-622-open-audit-limits.md)
+- [ACCURACY-622: a late backdoor cost a CNN 4.2 points if auditors read one site](accuracy-622-late-backdoor.md)
+- [ACCURACY-623: an attacker with a third of the data costs a short run over two points (open)](accuracy-623-dominant-attacker.md)
+- [ACCURACY-624: a warm start learned a class of few workers slowly](accuracy-624-new-class-after-warm-start.md)
+- [ACCURACY-1320: attackers that take few steps cost a short run up to 4 points (open)](accuracy-1320-attackers-with-few-steps.md)
+- [ACCURACY-1331: the preconditioner slowed short runs](accuracy-1331-preconditioner-slows-short-runs.md)
+- [ACCURACY-1332: `AdjustedLoss` cost small fleets accuracy](accuracy-1332-adjusted-loss-in-small-fleets.md)
 
 ## Security
 
@@ -331,6 +359,8 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [SECURITY-1002: a host with only an etcd member got the operator's key](security-1002-etcd-host-gets-operator-key.md)
 - [SECURITY-1003: a presigned URL's signature was printed](security-1003-presigned-url-is-printed.md)
 - [SECURITY-1132: an outdated summary let a template admit a convicted host](security-1132-outdated-summary.md)
+- [SECURITY-626: a forged preconditioner replayed exactly for 16 rounds](security-626-forged-preconditioner.md)
+- [SECURITY-1300: the next run gave a revoked host the servers' keys](security-1300-revoked-server-host.md)
 
 ## Stalls and crashes
 
@@ -474,6 +504,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [HANG-1231: a site that returned over a capped link stalled the other sites, and did not catch up](hang-1231-returning-site-stalls-run.md)
 - [HANG-1232: readers keep using a replica that only sends slowly](hang-1232-slow-replica-stays-first.md)
 - [HANG-1251: an added replica that never starts cannot be removed after the other replicas restart](hang-1251-absent-replica-after-restart.md)
+- [HANG-1300: a slow aggregator of a distant site was not found](hang-1300-slow-server-behind-latency.md)
 
 ## Other bugs
 
@@ -511,6 +542,12 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [OTHER-1230: a replica's catch-up, `log` and `verify` held every record in memory](other-1230-history-in-memory.md)
 - [OTHER-1240: a site behind a saturated link loses its only aggregator](other-1240-slow-site-loses-its-aggregator.md)
 - [OTHER-1241: the lead left a slow host, but its aggregator stayed in use](other-1241-slow-host-keeps-its-aggregator.md)
+- [OTHER-1011: a shuffle moved most samples after a host was added](other-1011-shifted-indices.md)
+- [OTHER-1012: a batch script of release 0.1.0 could not resume its run](other-1012-repeated-options.md)
+- [OTHER-1020: a missing baseline passed `check`](other-1020-missing-baseline.md)
+- [OTHER-1080: the documents contradicted each other, and omitted known bugs](other-1080-contradicting-documents.md)
+- [OTHER-1300: `wait` gave up in an outage during the last evaluation](other-1300-outage-during-evaluation.md)
+- [OTHER-1361: the workers' traffic could decide which server counts as slow](other-1361-workers-disturb-probes.md)
 
 ## Tests
 
@@ -528,3 +565,4 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [TEST-1161: the test of the metrics assumed that no round is shortened](test-1161-metrics-assume-full-rounds.md)
 - [TEST-1162: the test of HANG-190 filled a disk before the replica change was planned](test-1162-replica-change-not-planned.md)
 - [TEST-1203: a replica with an orphaned record was seen to report a copy](test-1203-orphan-reported-as-a-copy.md)
+- [TEST-1360: a leader that answered its peers lost its lease on busy cores](test-1360-lease-of-a-responsive-leader.md)
