@@ -37,6 +37,7 @@ Nor does it without `reference_counts`: the offsets then also balance classes th
 
 The second row misses the allowed 5 points on its worst class, with a plain loss too; each class there is on f workers (ACCURACY-13).
 With 12 workers on `mixture`, 100 x 100, and one that is absent or runs one of four attacks, the accuracy rose by 0.7 to 1.3.
+On the battery's `long-tail` with 10 and 14 workers it rose by 0.1 and 0.2, but the worst class fell from 30.7 to 21.4 and from 28.2 to 26.4 (plain averaging: 15.9 and 13.6).
 
 **Cost.** Long runs of `mixture` end 0.3 to 0.5 lower, and the worst class of the longest had 69 against 77 (72.6 with a plain loss).
 
