@@ -74,14 +74,14 @@ def revoke_worker_on_one_replica(cluster, lost_lists, witness=None):
         cluster.start(witness)
         directory = cluster.directories[witness].path
         cluster.wait_until(lambda: any(directory.rglob("workers-*.servers")), f"{witness} stores the revocation")
-    cluster.kill(*cluster.get_names())
+    cluster.kill(*cluster.get_names(), *cluster.get_names("reader"))  # A reader keeps the revocation too.
     for path in cluster.config.path.parent.rglob(lost_lists):
         path.unlink()
     cluster.remove_disk("replica-0")
     cluster.processes["replica-0"].clear_volatile_state()
     for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
         path.unlink()
-    cluster.start("replica-0", "replica-1", *cluster.get_names("coordinator", "aggregator"))
+    cluster.start("replica-0", "replica-1", *cluster.get_names("coordinator", "aggregator", "reader"))
 
 
 def test_resume_keeps_a_revocation_that_only_the_absent_replica_holds(tmp_path):
