@@ -4,6 +4,6 @@ A test of ordinary training scripts found it. The top of each epoch froze the st
 
 **Cause.** Each round set `requires_grad` of all those parameters, and the script's code runs only before an epoch's first round.
 
-**Fix.** A process unfreezes a parameter once, in its first round from the start on. The loop record no longer omits these parameters, so a restart keeps a later freeze. It costs nothing.
+**Fix.** A process unfreezes a parameter once, in its first round from the start on. A trainer does so again before its first epoch, since a late worker's `on_train_start` may have frozen it. The loop record no longer omits these parameters, so a restart keeps a later freeze. It costs nothing.
 
 **Test.** `test_parameter_that_the_script_freezes_after_its_start_stays_frozen` in tests/pytorch/test_epochs.py.

@@ -119,6 +119,19 @@ def test_parameter_that_the_script_freezes_after_its_start_stays_frozen():
     assert [layer.weight.requires_grad for layer in model] == [False, True]
 
 
+def test_freeze_in_a_frameworks_set_up_ends_if_the_modules_start_has_passed():
+    """WRONG-1351"""
+    model = create_model()
+    with Worker(model, torch.optim.SGD(model.parameters()), epochs=2, unfreeze={model[0]: 0}) as worker:
+        worker.select_loader([None])
+        worker.begin_epoch()
+        for expected in True, False:
+            model[0].requires_grad_(False)
+            worker.restore_frozen_parameters()
+            assert model[0].weight.requires_grad == expected and worker.prepare_batch()
+            worker.take_batch()
+
+
 @pytest.mark.parametrize("direction", [1, -1])
 def test_innermost_module_decides_when_a_parameter_is_unfrozen(direction):
     """WRONG-1057"""

@@ -41,11 +41,11 @@ class Unfreezing:
         yield
         self.begin_round(0)
 
-    def begin_round(self, schedule_round: int) -> None:
+    def begin_round(self, schedule_round: int, *, is_first: bool = False) -> None:
         """Freezes the parameters whose start is ahead. Unfreezes each only once, since the script may freeze it."""
         position = self._run_length.locate(schedule_round, None)
         for parameter, start in self._starts:
-            if position < start or self._previous_position < start:
+            if is_first or position < start or self._previous_position < start:
                 parameter.requires_grad_(position >= start)
         self._previous_position = position
 

@@ -175,6 +175,8 @@ class Worker:
         self._move_batch: Callable[[Any], Any] | None = None
         self._epoch: int | None = None
         self._is_within_epoch = False
+        self._initial_unfreezing: Unfreezing | None = unfreezing
+        """None from the first batch on."""
         if store := os.environ.get(GRADIENT_STORE_VARIABLE):  # This hook must precede those of the local round.
             attach_gradient_averaging(store, list_members(optimizer), self.index, self.config.shard_sizes)
         self._local_round = LocalRound(
@@ -316,6 +318,7 @@ class Worker:
 
     def take_batch(self) -> Any:
         """Returns the next batch. Call it after `prepare_batch`, once for each batch of a step."""
+        self._initial_unfreezing = None
         if self._loop_record and self.round:
             self._loop_record.begin_batch(self.round.schedule_round)
         try:
@@ -331,6 +334,8 @@ class Worker:
 
         A framework calls it again if the script's set-up code runs after the first `begin_epoch`.
         """
+        if self._initial_unfreezing and self.round:
+            self._initial_unfreezing.begin_round(self.round.schedule_round, is_first=True)
         if self._loop_record and self.round:
             schedule_round = self.round.schedule_round
             self._loop_record.restore_flags(schedule_round, self._length.locate(schedule_round, "epoch"))
