@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import time
 
 import torch
 from torch import nn
@@ -54,6 +55,12 @@ def measure_accuracy(model):
     return 100 * (model.eval()(samples.inputs).argmax(1) == samples.labels).float().mean().item()
 
 
+def _wait_for_audit(auditor_log_path):
+    """Training does not wait for audits, so on a loaded machine a short run could end before the first."""
+    while auditor_log_path.exists() and ", rounds " not in auditor_log_path.read_text():
+        time.sleep(0.1)
+
+
 class Job:
     """One process of a recipe. It logs to `log_path`, and kills itself once before each of `kill_steps`.
 
@@ -92,6 +99,8 @@ class Job:
         values["dropout"] = [module.p for module in model.modules() if isinstance(module, nn.Dropout)]
         step = self._step_count if self.is_plain else count_run_steps(self._get_worker())
         self._write_entry(step=step, noise=noise.unique().tolist(), batch_size=len(labels), **values)
+        if self._log_path and step == TOTAL_STEPS - 2 * LOCAL_STEPS:
+            _wait_for_audit(self._log_path.parents[1] / "auditor-0" / "output.log")
         if step in self._kill_steps and not (marker := self._log_path.with_suffix(f".killed-{step}")).exists():
             marker.touch()
             os.kill(os.getpid(), signal.SIGKILL)

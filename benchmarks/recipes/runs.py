@@ -201,6 +201,6 @@ def compare_recipe(recipe, scenario_name, directory):
             differences.append(f"the workers' checksums of the {name} are {checksums}")
     if len(list(directory.glob("worker-1/*.killed-*"))) != len(scenario.kill_steps):
         differences.append("a kill did not happen")
-    if set(verdicts) - {"passed"}:  # Training does not wait for audits, so on a loaded machine none may end.
+    if scenario.is_audited and set(verdicts) != {"passed"}:
         differences.append(f"the audits' verdicts are {verdicts}")
     return differences
