@@ -88,6 +88,7 @@ One file per design decision, with the options that were tried and those that fa
 | | [worker-choices](worker-choices.md) | What a worker can still choose |
 | | [faulty-auditors](faulty-auditors.md) | Faulty auditors, and scripts that stop replaying |
 | Checks | [fault-checker](fault-checker.md), [fault-runs](fault-runs.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
+| | [night](night.md) | P6 with 500 local steps, on `cnn` and `resnet` |
 | | [recipes](recipes.md) | Common training recipes against plain PyTorch |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [outside-check](outside-check.md), [outside-check-installation](outside-check-installation.md) | A verdict on each promise, and on installation and earlier releases, by readers who did not write the code |

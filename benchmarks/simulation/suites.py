@@ -23,6 +23,8 @@ SHORT_RUN = SMALL_FLEET | {"round_count": 100}
 _README_LOOP = {"has_input_shape": True}
 _SHORT_REGIME = {"round_count": 1500, "local_steps": 100}
 _NIGHT_REGIME = {"round_count": 1900}
+_SMALL_NIGHT = SMALL_FLEET | _NIGHT_REGIME
+_STAGGERED = {"stagger_fraction": 0.12}
 _SHORT_NIGHTS = SMALL_FLEET | {"round_count": 150, "local_steps": 100, "night_count": 4}
 _EIGHT_BITS = {"download_bits": 8}
 """The default when these rows were measured. 3 bits differ by -0.03 +- 0.04 points: see journal/compression.md."""
@@ -73,6 +75,13 @@ SUITES = {
     "night": _compare("mixture", _NIGHT_REGIME, _create_baseline(0.05, 1e-4), {})
     | _compare("long-tail", _NIGHT_REGIME | {"task": "long-tail"}, _create_baseline(0.07, 1e-4), {})
     | _compare("cnn", _NIGHT_REGIME | {"task": "cnn"}, _create_baseline(0.1, 1.5e-4), {}),
+    "small-night": _compare("cnn", _SMALL_NIGHT | {"task": "cnn"}, _create_baseline(0.1, 4e-5), _STAGGERED)
+    | _compare(
+        "resnet",
+        SHORT_RUN | {"task": "resnet"},
+        _create_baseline(0.3, 3e-3) | {"round_count": 150, "local_steps": 40},
+        _STAGGERED | _set_rates(0.01, 1e-3),
+    ),
     "warm-starts": _compare("mixture", _SHORT_NIGHTS, _create_baseline(0.4, 2e-4), _set_rates(0.07, 2e-4))
     | _compare("cnn", _SHORT_NIGHTS | {"task": "cnn"}, _create_baseline(0.6, 1.5e-4), _set_rates(0.04, 2e-4)),
     "push": apply_scenario(

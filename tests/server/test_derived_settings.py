@@ -33,7 +33,7 @@ def test_commits_and_workers_use_the_values_of_the_manifest(tmp_path):
         with pullpush.Client(cluster.config.path) as client:
             settings = client.get_manifest().settings
     assert 'outer_momentum = "auto"' in cluster.config.path.read_text()
-    assert worker.verified_commit.outer_coefficients == (1.3, 0.35, None)
+    assert worker.verified_commit.outer_coefficients == (1.3, 0.35, None, ())
     assert settings["algorithm.outer_momentum"] == worker.algorithm.outer_momentum == 0.35
 
 
