@@ -91,6 +91,26 @@ In fleets of 20 to 64 workers, whose one or two auditors already read every site
 **Without auditors,** the split shift costs 1.4, 1.3 and 2.9, where release 0.1.0 lost 2.6, 4.8 and 7.1. That is not evidence of a better filter: its strength was searched against the old method, and [the most harmful strength moves](recipe.md#the-drift-decay-against-the-split-attacks) with every change.
 On `long-tail` the worst class fell from 70.6 to 57.1.
 
+## Attacks on release 0.9.0
+
+Simulated with 256 workers and 1,500 rounds of **30** steps, since three seeds at 100 steps take over three CPU-hours. The code is that of 20b306ce. Later commits changed the first 30 rounds' allowances, the pins of preconditioners and the damping.
+A cell has the seeds 73, 78 and 79. Auditors read one site unless stated.
+
+| Task | Attack, from 90% unless stated | Points lost | Backdoor's gain | Removed, of 25 |
+|---|---|--:|--:|--:|
+| `cnn` | Backdoor with withheld states | 0.5, 0.9, 0.5 | 0.6, 0.3, 0.7 | 25, 24, 25 |
+| | The same; auditors read all sites | 0.1, 0.0, 0.0 | 0.2, 0.2, 0.4 | 25, 25, 25 |
+| | The same from 95% | 0.0, 0.0, 0.1 | 0.1, 0.0, 0.5 | 25, 25, 20 |
+| | Dropped preconditioner | 0.1, 0.2, 0.1 | | 25, 25, 25 |
+| | Two latent strikes | 0.4, 0.4, 0.3 | | 6, 8, 6 |
+| `mixture` | Backdoor with withheld states | 0.0, -0.1, 0.1 | 0.8, 2.9, 1.7 | 25, 25, 25 |
+| | Two latent strikes | 0.2, 0.0, 0.1 | | 9, 7, 5 |
+| `long-tail` | Backdoor with withheld states | 0.0, 0.0, 0.1 | **5.9**, 3.4, 3.2 | 25, 25, 25 |
+| | Two latent strikes | 0.0, 0.1, 0.1 | | 19, 14, 12 |
+
+The backdoor gains more on `long-tail` than the 0.7 above. The steps and the seeds differ, but [corrections that no longer shrink](bugs/accuracy-622-late-backdoor.md) are the likely cause.
+Not run again: the night regime, runs without spares, the rule `mean`, and attacks without auditors.
+
 ## A real run to accuracy
 
 Measured on five cores of one loaded machine, with 64 worker processes, 2 auditors, four sites, etcd, TLS and fsync, on 27c25b4. The links were not capped, and the model has its own small size.

@@ -21,7 +21,7 @@ The simulator now has this attack. It cost 1.2 points at 40 workers and 60 x 100
 
 **Fix.** An alert drops the fraction `0.15 R (1 - outer_momentum) / (3 f x rate / peak rate)` of the velocity, and at most all of it. The corrections shrink in proportion. A decayed rate makes progress cheap, so a late alert keeps its full effect.
 
-At 128 workers on seeds 73, 78 and 79, the attack costs 0.7, 0.7 and 0.9, and 2.3, 2.4 and 2.4 without the limit.
+At 128 workers on seeds 73, 78 and 79, the attack costs 0.7, 0.7 and 0.9, and 2.3, 2.4 and 2.4 without the limit. On real processes it was not measured again: two fleets of 40 workers did not finish in time on five cores.
 
 **Cost.** In a large fleet at a high rate, a failure takes back less of a real attack.
 
