@@ -493,6 +493,19 @@ def test_error_that_spares_the_control_run_is_lost_unless_a_state_can_cause_it(
     assert report.outcome == outcome and os.strerror(error_number) in report.detail
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1110: a forged position can name a missing file")
+def test_file_that_only_the_auditor_lacks_does_not_count_against_an_honest_worker(recorded):
+    def lack_file_of_the_round(index):
+        def read_state(path, from_file=CarriedState.from_file):
+            LocalRound.take_batch = lambda _: raise_os_error(errno.ENOENT)
+            return from_file(path)
+
+        CarriedState.from_file = read_state
+        train("sgd", {}, index)
+
+    assert recorded.audit(script=lack_file_of_the_round).outcome == "lost"
+
+
 FAILURES = {
     "kill": lambda: os.kill(os.getpid(), signal.SIGKILL),
     "torch": lambda: torch.empty(2**60, dtype=torch.uint8),

@@ -189,6 +189,26 @@ def test_weights_whose_gradients_the_script_masks_do_not_move(tmp_path, method):
     assert not model[0].weight._backward_hooks
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1330: masks are detected at the start of a round")
+def test_mask_that_begins_in_the_middle_of_a_round_takes_effect_at_once(tmp_path):
+    model = create_classifier()
+    weight, optimizer = model[3].weight, torch.optim.SGD(model.parameters(), 0.1)
+    mask = torch.rand(weight.shape, generator=torch.Generator().manual_seed(0)) < 0.5
+    with (
+        start_cluster(tmp_path, model, rounds=1, local_steps=4, algorithm=PLAIN_AVERAGE) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0, input_shape=(8,)) as worker,
+    ):
+        for inputs, labels in worker.iterate(create_batches(0)):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(inputs), labels).backward()
+            if worker.step_count == 3:
+                weight.grad *= mask
+            before = weight.detach().clone()
+            optimizer.step()
+            has_moved = not torch.equal(weight[~mask], before[~mask])
+    assert not has_moved
+
+
 def test_values_that_a_model_caches_in_evaluation_mode_are_dropped():
     """WRONG-1102"""
 

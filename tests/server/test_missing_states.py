@@ -183,6 +183,18 @@ def test_attacker_that_alternates_between_two_machine_types_is_convicted_or_unau
     assert verdicts or leader.dispatcher.history.state.standings.verified_rounds[0] > 60
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1143: rare rounds of an absent type are unaudited")
+def test_attacker_that_rarely_claims_an_absent_machine_type_gets_a_verdict_or_counts_as_unaudited():
+    leader = SimulatedLeader(["a"] * 6, 0)
+    leader.environments["auditor-1"] = other = {"cpu": "other"}
+    leader.run_rounds(5)
+    leader.stopped_auditors = {"auditor-1"}
+    for count in range(100):
+        leader.environments[0] = other if count % 25 == 0 else leader.environment
+        leader.run_rounds(1)
+    assert leader.list_failures() or leader.list_unaudited()
+
+
 @pytest.mark.parametrize(("connected_count", "failures"), [(1, [(0, "suspended")]), (10, [])])
 def test_last_connected_worker_of_a_site_needs_no_witness_from_that_site(connected_count, failures):
     """WRONG-1140. No state of site a arrives. With more than f workers connected, that is the link's fault."""
