@@ -67,15 +67,20 @@ class RemoteStore(Store):
 
         Until the record of round 0 is written, only the index identifies the run.
         """
+        if self._check_first_record():
+            return
+        if self._remote.read_file(INDEX_FILE_NAME, 0) != self._published.get(INDEX_FILE_NAME):
+            self._check_first_record()  # The other run may have taken the URL between the two reads.
+            raise UnavailableError(f"{self.location}/{INDEX_FILE_NAME} was replaced or deleted during the copy")
+
+    def _check_first_record(self) -> bool:
+        """Returns whether round 0 at the URL is the owner's. Raises ConfigError if it is another run's."""
         record = None
         with contextlib.suppress(UnavailableError):  # Another thread may be writing that record.
             record = self._owner and self.find_record(0)
-        if record == self._owner:
-            return
-        if record:
+        if record and record != self._owner:
             raise ConfigError(f"{self.location} now holds another run: round 0 differs; give each run its own URL")
-        if self._remote.read_file(INDEX_FILE_NAME, 0) != self._published.get(INDEX_FILE_NAME):
-            raise UnavailableError(f"{self.location}/{INDEX_FILE_NAME} was replaced or deleted during the copy")
+        return record == self._owner
 
     def _upload_file(self, content: bytes, name: str) -> None:
         """Writes `name`, unless another run has taken the URL, which has no lock. Calls must not overlap.

@@ -94,7 +94,7 @@ class KnownServers:
 
         Servers always do, for replicas with old disks; others only if it is new.
         """
-        if self.server_list.revocations:
+        if self.server_list.revocations and self._role != "operator":  # An operator's cluster file records them.
             return True
         if self._role in _SERVER_ROLES or self._stored_list:
             return self.server_list.position > (0, 0) or bool(self.server_list.moves)
