@@ -35,4 +35,4 @@ Each worker passes over its 940 images about 1,700 times, and the held-out loss 
 
 ## The default deadline
 
-A trial on a loaded machine had left its workers 83% of their steps. In [the whole job](whole-job.md#with-unequal-sites-after-the-speed-work), on separate machines, the mean was 90%, where the planned stragglers alone leave about 91% (computed).
+A trial on a loaded machine had left its workers 83% of their steps. On a quiet machine, four equal workers with a small CNN and 30 x 40 kept 98.9% to 99.6% in three runs (measured), so the load was the likely cause. In [the whole job](whole-job.md#with-unequal-sites-after-the-speed-work), on separate machines, the mean was 90%, where the planned stragglers alone leave about 91% (computed).

@@ -203,3 +203,27 @@ The mean update had 88 and 86 steps, and 133 and 647 updates were refused as lat
 
 Since that pair of runs, the leader, the aggregators' links, the deadlines, the audits' picks and the outer step have changed. Do 256 real workers in four unequal sites still keep all six promises for 1,500 rounds, and is any honest worker punished in more than 10,000 real audits while hosts, links and auditors fail?
 One machine cannot say, for the reasons above. The smallest fleet is the same, 120 cores for each run.
+
+### The runs
+
+Measured on real machines with seed 78. The sites have 91, 65, 52 and 48 workers, with two server machines each, and Q = 115. Three spare machines hold 39 workers. Simulated synchronization reaches 89.83.
+
+| | First run, 6b88deff | Fault-free, 24fcf5c4 | Attack and faults, 24fcf5c4 |
+|---|--:|--:|--:|
+| Replay slots on five auditors | 10 | 15 | 15 |
+| Accuracy at round 150; 750; 1,350 | 87.16; 89.22; 90.03 | 87.11; 89.36; 89.61 | 86.86; 89.65; 89.85 |
+| Final accuracy; worst class | 89.98; 88.0 | 89.65; 86.6 | 89.89; 85.8 |
+| The trigger's success | 6.4% | 7.6% | 10.2% |
+| Round in which the second attacking host was convicted | 1,358 | | 1,356 |
+| Passed audits of honest workers | 8,183 | 18,733 | 11,054 |
+| Honest workers suspended; replaced while they were up | 1; **39** | 0; 0 | 2; 0 |
+| Updates that the checker could not read | 2 | 0 | 2 |
+| Median round; sync time, s | 1.43; 0.50 | 1.54; 0.60 | 1.45; 0.51 |
+| Mean steps of 100 | 90 | 88 | 90 |
+
+- **The first run found four bugs that one machine had not shown.** A slow aggregator [was not found](bugs/hang-1300-slow-server-behind-latency.md), and [37 of its site's workers were replaced](bugs/wrong-1315-slow-aggregator-uses-up-spares.md). Two [honest stragglers](bugs/wrong-1314-stragglers-replaced.md) were replaced too, and a power loss [lost a state](bugs/wrong-1312-power-loss-loses-states.md). I then used that cluster to debug the probes, so its faults are not those of the later run, and it had no spare left for the attackers.
+- In the later run, the same slow aggregator cost its site 20 rounds and no index. Both suspended workers had lost their disk (WRONG-621).
+- One preempted machine never returned, because a new fault schedule replaced the step that was to restart it. A spare took its 13 workers.
+- The 25 attackers share two hosts with one honest worker, which lost its index with its host.
+- The four unreadable updates are [TEST-1301](bugs/test-1301-marks-of-clipped-tensors.md). No fault's times were given to the checker, so it did not check P4; the records show no commit during the three-way partition.
+- Later commits changed the early allowances, the pins, the damping and the handling of NaN in audits, which this job did not run.

@@ -1,6 +1,7 @@
 """Deliberate defects, applied inside forked processes, which show that each check can fail or widen a race."""
 
 import asyncio
+import contextlib
 import dataclasses
 import math
 import os
@@ -18,6 +19,7 @@ from pullpush.protocol.roster import Roster
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.reduction import ParameterReduction
 from pullpush.server.commit_log.etcd import EtcdLog
+from pullpush.server.commit_log.interface import DeposedError
 from pullpush.server.coordinator import attempt, leader, replica_watch
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.replica_group import ReplicaGroup
@@ -49,6 +51,7 @@ def skip_fencing(name):
     """A deposed leader goes on, and the log and the replicas take whichever record arrives last."""
     advance = Chain.advance_head
     post = EtcdLog._post
+    check_replicas = replica_watch.ReplicaWatch._check_replicas
 
     async def post_without_fence(self, path, body, *arguments):
         is_commit = "failure" in body
@@ -60,7 +63,13 @@ def skip_fencing(name):
             return self.store.write_record(target)
         await advance(self, target)
 
+    async def check_replicas_without_yielding(self):
+        while True:
+            with contextlib.suppress(DeposedError):
+                await check_replicas(self)
+
     _ignore_lost_lease()
+    replica_watch.ReplicaWatch._check_replicas = check_replicas_without_yielding
     EtcdLog._post = post_without_fence
     Chain.advance_head = overwrite_record
     replica_source.check_parent = lambda parent, commit: None

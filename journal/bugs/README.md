@@ -505,6 +505,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [HANG-1232: readers keep using a replica that only sends slowly](hang-1232-slow-replica-stays-first.md)
 - [HANG-1251: an added replica that never starts cannot be removed after the other replicas restart](hang-1251-absent-replica-after-restart.md)
 - [HANG-1300: a slow aggregator of a distant site was not found](hang-1300-slow-server-behind-latency.md)
+- [HANG-1301: after a revocation, `wait` ignored an edited deadline](hang-1301-stored-list-hid-deadline.md)
 
 ## Other bugs
 
@@ -566,3 +567,5 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [TEST-1162: the test of HANG-190 filled a disk before the replica change was planned](test-1162-replica-change-not-planned.md)
 - [TEST-1203: a replica with an orphaned record was seen to report a copy](test-1203-orphan-reported-as-a-copy.md)
 - [TEST-1360: a leader that answered its peers lost its lease on busy cores](test-1360-lease-of-a-responsive-leader.md)
+- [TEST-1300: the planted defect of missing fences left one fence on](test-1300-incomplete-fencing-defect.md)
+- [TEST-1301: the whole job's checker cannot read a mark with 1% of its weight](test-1301-marks-of-clipped-tensors.md)

@@ -1,0 +1,9 @@
+# HANG-1301: after a revocation, `wait` ignored an edited deadline
+
+**Found by** the full test suite, as a regression of [SECURITY-8](security-8-resume-forgets-revocation.md)'s fix before its release.
+
+**Cause.** That fix made every process store its server list once the list has a revocation. A stored list's `finish_by` takes precedence over the file's, so the operator's `wait` no longer saw an edit that `init` had not submitted.
+
+**Fix.** The operator does not store a list for its revocations. Its cluster file records them already.
+
+**Test.** `test_revoked_worker_is_not_restarted_and_wait_follows_a_new_deadline`.
