@@ -287,6 +287,8 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [WRONG-1354: a script that opens its stream between epochs rewinds the worker's pass](wrong-1354-script-rewinds-a-stream.md)
 - [WRONG-1355: with a stream, Accelerate stops accumulating after a validation on one batch](wrong-1355-accumulation-stops-with-a-stream.md)
 - [WRONG-1356: restoring the settings of earlier epochs broke scripts that were right](wrong-1356-restored-settings.md)
+- [WRONG-1306: a scheduler's preview changed modules that were a dictionary's keys](wrong-1306-preview-changed-dictionary-keys.md)
+- [WRONG-1307: a scheduler that holds a module changes a copy of it](wrong-1307-scheduler-holds-a-module.md)
 
 ## Accuracy
 

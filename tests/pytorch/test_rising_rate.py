@@ -177,6 +177,41 @@ def test_preview_runs_the_scripts_helpers_and_skips_its_loggers_and_files(tmp_pa
     assert not (weight.any() or path.exists() or caplog.records)
 
 
+def test_preview_changes_no_module_that_is_a_key_of_a_dictionary():
+    """WRONG-1306"""
+    end_positions = {(dropout := nn.Dropout(0.5)): 1}
+
+    class WarmUp(schedulers.LRScheduler):
+        def step(self):
+            self.last_epoch += 1
+            self.optimizer.param_groups[0]["lr"] = 1.0 if self.last_epoch else 1e-5
+            for module, position in end_positions.items():
+                if self.last_epoch >= position:
+                    module.p = 0.0
+
+    schedule = Schedule(optimizer := torch.optim.SGD([torch.zeros(1)], 1.0), WarmUp(optimizer), "round", 6, 5)
+    schedule.begin_round(0)
+    assert schedule.get_rate_ratios(0.9) == [pytest.approx(1e5)]
+    assert dropout.p == 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-1307: restoring the state copies the module")
+def test_scheduler_changes_the_module_that_it_holds_in_an_attribute():
+    class DropoutSchedule(schedulers.MultiStepLR):
+        def step(self):
+            super().step()
+            if self.last_epoch >= 3:
+                self.module.p = 0.0
+
+    scheduler = DropoutSchedule(optimizer := torch.optim.SGD([torch.zeros(1)], 1.0), [3])
+    scheduler.module = dropout = nn.Dropout(0.5)
+    schedule = Schedule(optimizer, scheduler, "round", 6, 5)
+    for number in range(6):
+        schedule.begin_round(number)
+        schedule.get_rate_ratios(0.9)
+    assert dropout.p == 0
+
+
 def test_ratios_after_a_position_that_cannot_be_previewed_do_not_depend_on_the_first_round(tmp_path):
     class Cycle(schedulers.LRScheduler):
         def step(self):

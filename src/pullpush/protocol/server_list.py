@@ -39,7 +39,7 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
     claims: tuple[NameClaim, ...] = ()
     """The highest known claim to each replica's name."""
     revocations: tuple[TaggedRevocation, ...] = ()
-    """Servers and workers keep these, since `pullpush resume` may follow the loss of all replicas that stored one."""
+    """Every process keeps these, since `pullpush resume` may follow the loss of all replicas that stored one."""
 
     @classmethod
     def from_membership(cls, membership: Membership) -> "ServerList":

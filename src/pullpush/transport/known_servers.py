@@ -73,8 +73,10 @@ class KnownServers:
         """Merges a list from a server or from the operator, and stores the result if it can."""
         if (merged := self.server_list.merge_list(server_list)) != self.server_list:
             self._set_list(merged)
-        if merged != self._stored_list and self._needs_storing():
-            self._store_list()
+        if self._needs_storing():
+            self._store_list(merged)
+        elif merged.revocations:  # A stored `finish_by` would hide the operator's edits of it from `wait`.
+            self._store_list(ServerList(authority=merged.authority, revocations=merged.revocations))
 
     def add_revocations(self, revocations: Iterable[TaggedRevocation]) -> None:
         """Like `learn_list`, for a list that has only `revocations`."""
@@ -94,18 +96,22 @@ class KnownServers:
 
         Servers always do, for replicas with old disks; others only if it is new.
         """
-        if self.server_list.revocations and self._role != "operator":  # An operator's cluster file records them.
+        if self.server_list.revocations and self._role != "operator":
             return True
-        if self._role in _SERVER_ROLES or self._stored_list:
+        if self._role in _SERVER_ROLES or (
+            self._stored_list and (self._stored_list.servers or self._stored_list.moves)
+        ):
             return self.server_list.position > (0, 0) or bool(self.server_list.moves)
         configs = self.config, self.file_config
         contents = {(config.run.finish_by, *map(remove_counters, config.document.servers)) for config in configs}
         return len(contents) > 1
 
-    def _store_list(self) -> None:
+    def _store_list(self, server_list: ServerList) -> None:
+        if server_list == self._stored_list:
+            return
         path, fallback_path = self._list_paths()
-        self._stored_list = self.server_list
-        content = msgspec.json.encode(self.server_list)
+        self._stored_list = server_list
+        content = msgspec.json.encode(server_list)
         try:
             write_checked(path, [content])
         except OSError:

@@ -91,14 +91,20 @@ class _Isolation:
             return value
         if id(value) in self._copies:
             return self._copies[id(value)][1]
-        if issubclass(value_class, np.ndarray) or (value_class is Tensor and value.dim() <= 1):
+        if (issubclass(value_class, np.ndarray) and value.dtype != object) or (
+            value_class is Tensor and value.dim() <= 1
+        ):
             return self._register(value, value.detach().clone() if isinstance(value, Tensor) else np.array(value))
         if value_class in (tuple, set, frozenset, deque):
             return self._register(value, value_class(map(self.copy_value, value)))
         if issubclass(value_class, list | dict) and is_library_module(value_class.__module__):
             duplicate = self._register(value, copy.copy(value))
-            for key, member in value.items() if isinstance(value, dict) else enumerate(value):
-                duplicate[key] = self.copy_value(member)
+            duplicate.clear()
+            if isinstance(value, list):
+                duplicate.extend(map(self.copy_value, value))
+            for key, member in value.items() if isinstance(value, dict) else ():
+                if (key_copy := self.copy_value(key)) is not _SKIPPED:  # A key can be one of the script's modules.
+                    duplicate[key_copy] = self.copy_value(member)
             return duplicate
         if issubclass(value_class, LRScheduler):
             return self._copy_scheduler(value)
