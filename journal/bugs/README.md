@@ -53,6 +53,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [LOSS-1130: `init` moved a stopped replica while another was behind](loss-1130-move-of-a-stopped-host.md)
 - [LOSS-1160: the first round after a second host was added could be on one host](loss-1160-round-after-added-host.md)
 - [LOSS-1250: replacing a second disk during a copy can destroy a round's last copy](loss-1250-second-replaced-disk.md)
+- [LOSS-1300: a superseded version of the cluster file let one host resume](loss-1300-superseded-version-allowed-resume.md)
 
 ## Wrong results
 
@@ -508,6 +509,7 @@ Each file has one bug's cause and its fix. [Known issues](../../docs/known-issue
 - [HANG-1251: an added replica that never starts cannot be removed after the other replicas restart](hang-1251-absent-replica-after-restart.md)
 - [HANG-1300: a slow aggregator of a distant site was not found](hang-1300-slow-server-behind-latency.md)
 - [HANG-1301: after a revocation, `wait` ignored an edited deadline](hang-1301-stored-list-hid-deadline.md)
+- [HANG-1302: a NaN sample in a round that starts from a reset fails an audited run](hang-1302-nan-batch-after-reset.md)
 
 ## Other bugs
 

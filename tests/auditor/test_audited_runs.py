@@ -87,13 +87,20 @@ def log_state(current, state):
 
 
 def train_with_nan_batch(index, must_miss=False):
-    """Worker 0 has a NaN in one batch of 40, and so in one round of five."""
+    """Worker 0 has a NaN in one batch of 40, and so in one round of five, unless that round starts from a reset."""
+
+    def record_start(current, state):
+        log_state(current, state)
+        starts.append(state.resets.first_round == current.number)
+
+    starts = []
     model = audited_script.create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
     batches = list(torch.randn(40, 8, 3, 6, 6, generator=torch.Generator().manual_seed(index)))
     batches[20][: index == 0] = torch.nan
-    worker = Worker(model, optimizer, on_round_start=log_state)
-    for images in worker.iterate(batches):
+    worker = Worker(model, optimizer, on_round_start=record_start)
+    for batch in worker.iterate(batches):
+        images = batch.nan_to_num() if starts[-1] and not must_miss else batch  # HANG-1302 has a test of its own.
         if must_miss and images.isnan().any():
             print(f"NaN in round {worker.round.number}", flush=True)
             while worker.array_worker._connection.announcement.head.round < worker.round.number:
@@ -114,6 +121,27 @@ def test_worker_skips_the_batches_of_a_diverged_round_and_does_not_reset(tmp_pat
         assert run.count_verdicts().keys() == {"passed"}, run.describe_state()
     assert all(run.read_log("worker-0").count(f"round {number} continues") == 2 for number in (3, 7, 11))
     assert set(re.findall(r"round (?:[2-9]|1\d) continues from (\d+)", run.read_log("worker-0"))) == {"1"}
+
+
+def train_with_first_batch_nan(index):
+    model = audited_script.create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
+    batches = list(torch.randn(40, 8, 3, 6, 6, generator=torch.Generator().manual_seed(index)))
+    batches[0][: index == 1] = torch.nan
+    for images in Worker(model, optimizer).iterate(batches):
+        optimizer.zero_grad()
+        model(images).square().mean().backward()
+        optimizer.step()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-1302: each reset in a round takes the same batches")
+def test_worker_skips_a_nan_batch_in_a_round_that_starts_from_a_reset(tmp_path):
+    with start_audited_run(tmp_path, "sgd", worker_count=2, quorum=2) as run:
+        run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_with_first_batch_nan))
+        for index in range(2):
+            run.start_process(f"worker-{index}", partial(train_with_first_batch_nan, index))
+        run.wait_until(lambda: len(run.records) > 2 or "training diverged" in run.read_log("worker-1"))
+        assert len(run.records) > 2
 
 
 def test_audit_spans_the_skip_of_a_diverged_round_that_the_worker_has_missed(tmp_path):

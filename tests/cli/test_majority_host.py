@@ -3,16 +3,20 @@
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from pullpush import Client, UnavailableError, save_model
 from pullpush.client.membership import read_provisional_membership
+from pullpush.client.operations import _get_write_quorum
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.roster import Spare
 from pullpush.server.replica.membership_register import read_register_state
+from pullpush.transport.known_servers import KnownServers
 from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import TENSORS, check_run_continues, commit_round, read_head, remove_disk
 from tests.cli.test_stale_servers import SPARE_HOST, read_status, save_variant
@@ -103,6 +107,18 @@ def test_resume_gives_up_nothing_while_no_round_could_reach_a_second_host(cluste
         assert not any(status and status.resumption.generation for status in client.get_replica_statuses().values())
     cluster.processes["replica-1"].start()
     check_run_continues(cluster, head)
+
+
+def test_version_that_the_file_has_superseded_does_not_let_one_host_resume(tmp_path):
+    """LOSS-1300. The only recorded version has all replicas on one host, and the client has learned no list yet."""
+    with LocalCluster.create(tmp_path, RunSettings(rounds=100), worker_count=1, use_etcd=True) as cluster:
+        specs = cluster.config.document.servers
+        servers = tuple(replace(spec, host=SPARE_HOST) if spec.name == "replica-1" else spec for spec in specs)
+        config = save_variant(cluster, "cluster.toml", servers=servers)
+    transport = SimpleNamespace(config=config, known_servers=KnownServers(config, "operator"))
+    assert transport.known_servers.has_pending_version
+    view = SimpleNamespace(replica_sets=ReplicaSets.from_record(None, config))
+    assert _get_write_quorum(transport, view).list_required_peers(["replica-0", "replica-2"]) == ["replica-1"]
 
 
 def test_host_with_most_replicas_does_not_name_the_head_alone(cluster):

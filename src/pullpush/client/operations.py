@@ -8,6 +8,7 @@ from collections.abc import Collection
 from pullpush.client.reader import RunReader
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task
 from pullpush.errors import ConfigError, UnavailableError
+from pullpush.file_versions import is_newest_version
 from pullpush.protocol import routes
 from pullpush.protocol.records import Resumption
 from pullpush.protocol.replica_view import ReplicaView
@@ -70,7 +71,8 @@ def resume_replicas(reader: RunReader, round_number: int) -> None:
 def _get_write_quorum(transport: Transport, view: ReplicaView) -> WriteQuorum:
     """Returns the quorum of a resumption. One host suffices if the operator's pending edit removes all others."""
     known = transport.known_servers
-    edits = [ServerList(servers=known.versions[-1].document.servers)] if known.has_pending_version else []
+    is_pending = known.has_pending_version and is_newest_version(known.versions, known.file_config.document)
+    edits = [ServerList(servers=known.versions[-1].document.servers)] if is_pending else []
     return WriteQuorum.from_servers(view.replica_sets, transport.config, known.server_list, *edits)
 
 
